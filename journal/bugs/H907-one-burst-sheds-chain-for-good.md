@@ -19,7 +19,7 @@ The three of them that printed why had been shed. In a sixth, a control at 180,0
 207f277 was not shed in one run, but told 1,895 drops in all for the 15, which was not traced.
 
 **Fix.** We measured the shadow at about seven times the usual cost. A busy chain is now sifted there, and may lose 5 s there before it is judged. A backlog from before a cut, or from a burst that is over, causes no cut.
-What started the cycle with no burst was a stall of half a second, so a tenant that keeps no other waiting may now be 1.5 s behind. [The attempts](../who-pays-for-a-flood.md).
+What started the cycle with no burst was a stall of half a second, so a chain that keeps no other waiting may now be 1.5 s behind. None of this patience holds while another chain is shed. [The attempts](../who-pays-for-a-flood.md).
 
 **Test.** `VerifierShedding.H907_*`. `BusyShadow.H907_*` check that sifting there accuses nobody falsely. Our machine was too loaded for the tester's 300,000 packets/s, so we ran its script at 180,000, with the drops 25 s after the burst.
 That told 6 of 15 with half the fix, and 15 with all of it. The burst itself still cost 26 s of coverage ([K56](K56-overload-collapses.md)).

@@ -9,7 +9,7 @@ namespace cw::tap {
 namespace {
 
 constexpr Nanos kBehind = 300 * kMillisecond;
-constexpr Nanos kBehindAlone = 1500 * kMillisecond;  // For a tenant that keeps no other waiting.
+constexpr Nanos kBehindAlone = 1500 * kMillisecond;  // For a chain that keeps no other waiting.
 constexpr Nanos kShortestTrial = 2 * Shedder::kLookEvery;
 constexpr Nanos kMostLost = 150 * kMillisecond;
 constexpr Nanos kMemory = 300 * kMillisecond;  // Of a chain's rate.
@@ -22,6 +22,7 @@ constexpr Nanos kWorkOffWithin = 4 * kSecond;  // The backlog, after a cut.
 constexpr double kAcceleration = 0.03;     // After t calm seconds, the room grows by t times this a second.
 constexpr double kSpared = 0.5;            // Of the busiest tenant's need.
 constexpr Nanos kAftermath = 5 * kSecond;  // For so long a shed chain may be why the others are behind.
+constexpr double kSlight = 0.1;  // Of the most packets that a tenant has. So few are timed too roughly.
 constexpr double kBusy = 0.1;
 constexpr double kSlowestPace = 0.02;
 // A chain that there is room for falls no further behind in the shadow of a gap, such as its own shedding.
@@ -47,7 +48,9 @@ Shedder::Strain Shedder::measure(Nanos now, std::span<const Load> loads) {
   double lag = 0;
   double growth = 0;
   double missed = 0;
-  std::set<std::string_view> waiting;
+  // While any chain is shed the overload goes on, and a lag is not likely to pass by itself.
+  const bool is_patient = shed_.empty() && std::ranges::none_of(loads, &Load::shed_elsewhere);
+  int waiting = 0;
   bool has_one_queue = false;
   pressed_ = false;
   for (const Load& load : loads) {
@@ -72,12 +75,13 @@ Shedder::Strain Shedder::measure(Nanos now, std::span<const Load> loads) {
     if (!is_swamped(chain) && std::exchange(chain.kept_shed, false)) shed_.erase(load.chain);
     if (!is_watched(chain)) continue;
     rate += chain.rate;
-    if (load.spent > 0 && now - load.lag <= chain.unwatched_at) continue;  // No cut shortens an old backlog.
+    if (is_patient && load.spent > 0 && now - load.lag <= chain.unwatched_at)
+      continue;  // No cut shortens an old backlog.
     const bool has_eased = load.spent > 0 && chain.rate < chain.peak / 2;
-    if ((load.settling || last.settling || has_eased) && load.lag < kMostLostToSettle) continue;
+    if (is_patient && (load.settling || last.settling || has_eased) && load.lag < kMostLostToSettle) continue;
     pressed_ |= !load.settling && load.lag > kBehind / 2 && chain.busy > kBusy;
     judged += chain.rate;
-    if (load.lag > kBehind) waiting.insert(load.tenant);
+    if (load.lag > kBehind) ++waiting;
     has_one_queue |= load.spent == 0;
     lag += chain.rate * static_cast<double>(load.lag);
     growth += chain.rate * static_cast<double>(grown);
@@ -89,7 +93,7 @@ Shedder::Strain Shedder::measure(Nanos now, std::span<const Load> loads) {
   if (judged < 1) return {rate};
   return {rate, static_cast<Nanos>(lag / judged),
           static_cast<Nanos>((growth + missed * static_cast<double>(step)) / judged),
-          missed > kOverflowing * rate, has_one_queue || waiting.size() > 1};
+          missed > kOverflowing * rate, is_patient && !has_one_queue && waiting <= 1};
 }
 
 void Shedder::look(Nanos now, std::span<const Load> loads) {
@@ -102,7 +106,7 @@ void Shedder::look(Nanos now, std::span<const Load> loads) {
 
   // A long backlog is worked off in uneven steps.
   const bool loses =
-      lost_ > std::max(kMostLost / haste_, strain.lag / 4) && (strain.is_shared || strain.lag > kBehindAlone);
+      strain.is_lone ? strain.lag > kBehindAlone && lost_ > strain.lag / 4 : lost_ > kMostLost / haste_;
   if ((loses || strain.overflows) && now >= losing_since_ + kShortestTrial / haste_ &&
       strain.rate > kLeastRate) {
     const bool has_grown = !shed_.empty() && room_ * kLeastCut > cut_to_;
@@ -131,6 +135,7 @@ void Shedder::cut(double watched, Nanos now) {
   struct Tenant {
     double need = 0;     // Of its watched chains,
     double backlog = 0;  // and of those that may have put the node behind.
+    double rate = 0;
     std::set<std::pair<double, ChainId>> chains;
   };
   const auto time_needed = [](const Chain& chain) { return chain.busy / std::max(chain.pace, kSlowestPace); };
@@ -140,6 +145,7 @@ void Shedder::cut(double watched, Nanos now) {
   std::map<std::string_view, Tenant> tenants;
   double excess = all * (1 - room_ / watched);
   double most = 0;
+  double fastest = 0;
   for (const auto& [id, chain] : chains_) {
     Tenant& tenant = tenants[chain.load.tenant];
     const double need = time > 0 ? time_needed(chain) : chain.rate;
@@ -149,10 +155,13 @@ void Shedder::cut(double watched, Nanos now) {
     } else if (now < std::max(chain.watched_at, behind_since_) + kAftermath / haste_) {
       tenant.backlog += std::max(need, all * chain.rate / watched);
     }
+    fastest = std::max(fastest, tenant.rate += chain.rate);
     most = std::max(most, tenant.need + tenant.backlog);
   }
   std::erase_if(tenants, [&](const auto& each) {
-    return each.second.chains.empty() || each.second.need + each.second.backlog < kSpared * most;
+    const Tenant& tenant = each.second;
+    return tenant.chains.empty() || tenant.need + tenant.backlog < kSpared * most ||
+           tenant.rate < std::min(kSlight * fastest, kLeastRate);
   });
   while (excess > 0 && !tenants.empty()) {
     const auto busiest = std::ranges::max_element(

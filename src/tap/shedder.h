@@ -71,7 +71,7 @@ class Shedder {
     Nanos lag = 0;
     Nanos lost = 0;  // The ground since the last look. Missed packets count as their share of that time.
     bool overflows = false;
-    bool is_shared = false;  // More than one tenant waits, or may soon.
+    bool is_lone = false;  // One chain waits, and no other waits or is shed.
   };
 
   bool is_watched(const Chain& chain) const;
