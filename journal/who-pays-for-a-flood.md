@@ -39,3 +39,17 @@ What the shadow still costs is mostly indexing the names that it recalls. The ed
 | Chains that are just back wait too, and shed ones count against their tenant for 5 s whenever the node falls behind | 15 |
 
 Time alone would not do. Tenants get equal time, so under overload all seem to take the same. A chain's need is its time over the seconds of traffic that it gets through.
+
+## A lasting overload
+
+`chainwitness-lab bench overload`, on a quiet machine of 32 cores. These are all the runs. None had a wrong verdict or a lost packet. The first and last rows ran in turns on one machine.
+
+| | Neighbours' timely coverage | All packets' | Recovery |
+|---|---|---|---|
+| Before these changes | 92.8, 93.3, 94.2% | 12.0, 13.4, 10.1% | 5.0, 4.1, 4.6 s |
+| With them | 63.9, 42.8, 90.1% | 3.8, 3.8, 19.4% | 8.2, 8.1, 5.2 s |
+| Patient only while nothing is shed; a tenant with few packets is spared | 94.2, 67.9, 84.1% | 8.5, 2.8, 7.0% | 8.0, 5.6, 5.3 s |
+
+**The neighbours' 99% is missed, and this case is worse than before.** We had thought that patience cost only the chain that got it. But here taps and verifier share a core, and the neighbours' MACs may be on a chain that lags.
+In every run the neighbours had 6,000 to 16,000 packets in `tap_overflow`, and lost a third or more of the flood's first second. Why two runs of the last row lost more was not traced.
+The next things to try alone are without the wait of chains that are just back, and without a tap's counting of a shed chain's old records.

@@ -20,4 +20,6 @@ With rings of 1 MiB, `--rate 300000 --servers 2` on four cores gave the old veri
 
 **Reopened.** This entry was "under plain overload, the lab reported wrong verdicts", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: Two overloaded runs ended with 128,709 and 982 packets that had no verdict, and nobody checked that one came. If none did, promise 2 is broken.
 
+By reading, a developer (a model) found one way for a verdict never to come. A shed chain's backlog waited for as long as others had work, and that wait did not count toward its skip. It now does. The runs were not repeated.
+
 **Test of what is open.** None. It is a gap in checking, with no fault known. To close it, run those commands on a starved machine and wait for the last verdict. They take 12 cores.

@@ -17,5 +17,6 @@ The verifier orders all taps to shed the chain, and none of 18 drops on another 
 **Fix.** Past 8,192 named packets, the core [only counts junk](../who-pays-for-a-flood.md), also if a later link drops it. A verifier takes only what the taggers sent for a chain's packets.
 
 **Test.** `Junk.H901_*`. The tester's script then told all 18 drops and all 999,005 injected packets. Just before the fix it told no drop and 131,283.
+The new tests were not run without the fix.
 
 **Cost.** Most of a flood's packets have no connection in their finding. Junk still costs about 6 us a packet on a loaded machine, and more than a server can watch still costs that chain its coverage ([K56](K56-overload-collapses.md)).

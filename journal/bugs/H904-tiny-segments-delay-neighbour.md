@@ -18,5 +18,6 @@ The same bytes with a segment size of 1,500 leave them at 0.9 s.
 **Fix.** A tap only counts the records of a shed chain once they are 250 ms old.
 
 **Test.** `WatcherTest.H904_AShedChainsBacklogIsOnlyCounted`. In the tester's script the neighbour's slowest verdict then took 1.6 s. [K85](K85-flood-delays-neighbours.md) has the other floods.
+The new tests were not run without the fix.
 
 **Cost.** The flooding chain loses those packets' coverage too.

@@ -20,5 +20,6 @@ With b at 250,000 it was shed whether they passed it or not, and once with the t
 A tap had the same mistake: it counted only what entered a function, so a function's own flood was nobody's load. [The attempts](../who-pays-for-a-flood.md).
 
 **Test.** `VerifierShedding.H908_*` and `WatcherTest.H908_*`. The tester's script then told all 15 drops in two runs. In the second b lost nothing. In the first, b's own witness ran short of CPU after the last drop, as other work began on the machine, and b lost 20 s.
+The new tests were not run without the fix.
 
-**Cost.** A second flood, of under half the first, is shed up to 5 s later.
+**Cost.** A second flood, of under half the first, is shed up to 5 s later. Together with the other fixes of floods, [`bench overload` got worse](../who-pays-for-a-flood.md#a-lasting-overload).

@@ -14,6 +14,8 @@ So that loss no longer shows. The heir still took 9.6 to 11.2 s to be current, a
 
 **Fix.** None of its own: see [K58](K58-flood-and-tagger-crash.md), where not giving up was tried. It costs coverage and gives no wrong answer.
 
+A busy chain is now [sifted in a gap's shadow](../who-pays-for-a-flood.md#a-chain-that-comes-back), which may be what the heir was slow at. That bench was not run again.
+
 A false lead: with logs of 8 MiB and 50,000 flows the busiest chain read `no_evidence` to the end of the run. But it did so before the kill too. That tagger's log was too short to keep
 its sums until they were asked for, and the bench's reference run has no limit on its logs.
 

@@ -11,6 +11,8 @@ Class: LATE
 
 **Fix.** In part: [the busiest tenant's chains are shed](../shedding.md). Its neighbours still lose a flood's first seconds, or more.
 
+Merged frames ([H904](H904-tiny-segments-delay-neighbour.md)) no longer delay them. But [those changes](../who-pays-for-a-flood.md#a-lasting-overload) left them 68 to 94% of their timely coverage in `bench overload`, where they had had 93 to 94%.
+
 **Judgement,** by a reviewer (a model) that wrote none of the code. Telling the reader keeps promise 6, but promise 9 is not kept by a warning: "one
 tenant's flood does not delay another's verdicts". It stands. On `beb3ba9` and three cores, the command above gave the neighbours' slowest verdict after 3.64 s,
 against 1.81 s before the flood, and they were behind for all 10 s of it.
