@@ -61,7 +61,9 @@ void Core::State::count_flood(int hop, std::span<Stranger> strangers) {
 
   const auto take = [](auto& wanted, uint64_t key) {
     const auto found = wanted.find(key);
-    return found != wanted.end() && found->second > 0 && found->second-- > 0;
+    if (found == wanted.end() || found->second == 0) return false;
+    --found->second;
+    return true;
   };
   for (Stranger& stranger : strangers | std::views::reverse) {
     const Names& names = stranger.names;

@@ -254,7 +254,16 @@ void Attribution::add(const decide::Finding& found, bool is_sequel) {
   findings_.back().needs_name = false;
 }
 
+// Its extra packets may be of any connection, so no block of their time is vouched for.
 void Attribution::add_flood(const decide::Finding& found, Finding finding) {
+  assembler_.for_each_block([&](const Block& block) {
+    if (found.kind == Kind::kDrop || block.origin.empty() || block.origin.start > found.seen.hi ||
+        block.ended < found.seen.lo)
+      return;
+    Block* open = block.is_pool ? assembler_.pool_at(block.origin.place)
+                                : assembler_.block_of(block.origin.place, block.closed.tag);
+    if (open != nullptr) open->noted().doubt(Reason::kLateOrInjected, layout_.hop_name(found.last_hop));
+  });
   Notes& notes = strays_.with_findings(found.from, found.to);
   notes.extras += found.kind == Kind::kInject ? found.counted : 0;
   notes.add(std::move(finding));

@@ -78,6 +78,15 @@ TEST_F(Junk, H901_NorDoesItIfALaterLinkDropsIt) {
   EXPECT_EQ(found["drop dpi>exit"], junk_);
 }
 
+TEST_F(Junk, N2760_LeavesNoBlockVouchedForThatItMayHoldAForgeryOf) {
+  const Nanos began = chain_.tap(0).steady_wall();
+  flood(20, 4 * kSecond);
+  chain_.findings();
+  const Verdict block = chain_.block_of(kOwnPort, began + 3 * kSecond);
+  EXPECT_EQ(block.reason, Reason::kLateOrInjected);
+  EXPECT_FALSE(block.intact);
+}
+
 TEST_F(Junk, H902_IsToldThoughItsBacklogIsSkipped) {
   service().limit_memory(32 << 20);
   flood(200, 2 * kSecond);
