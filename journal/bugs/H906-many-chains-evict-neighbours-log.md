@@ -17,6 +17,6 @@ b's blocks read `no_evidence` and `tap_blind`, and none of its 12 drops is told.
 **Fix.** The largest log of the tenant that holds most gives up its oldest run.
 
 **Test.** `Logs.H906_AFloodOnManyChainsEvictsOnlyItsOwnTenant`. The tester's script then told all 12 drops.
-The new tests were not run without the fix.
+We saw the test fail without the fix.
 
 **Cost.** None.

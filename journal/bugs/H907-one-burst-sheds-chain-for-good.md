@@ -23,6 +23,6 @@ What started the cycle with no burst was a stall of half a second, so a chain th
 
 **Test.** `VerifierShedding.H907_*`. `BusyShadow.H907_*` check that sifting there accuses nobody falsely. Our machine was too loaded for the tester's 300,000 packets/s, so we ran its script at 180,000, with the drops 25 s after the burst.
 That told 6 of 15 with half the fix, and 15 with all of it. The burst itself still cost 26 s of coverage ([K56](K56-overload-collapses.md)).
-The new tests were not run without the fix.
+The `VerifierShedding` tests fail on the old shedder. The others were not run without the fix.
 
 **Cost.** A lone tenant's verdicts get later before it is shed. A busy chain's shadow lasts its full 3 s, and an unlogged packet that comes out in it stops vouching up to a second later than it did.

@@ -19,7 +19,7 @@ With b at 250,000 it was shed whether they passed it or not, and once with the t
 **Fix.** A verifier ranks tenants by the time that their chains need, and spares one that is under half as busy as the busiest. A chain that is shed, or just back, waits while a watched one is short of time.
 A tap had the same mistake: it counted only what entered a function, so a function's own flood was nobody's load. [The attempts](../who-pays-for-a-flood.md).
 
-**Test.** `VerifierShedding.H908_*` and `WatcherTest.H908_*`. The tester's script then told all 15 drops in two runs. In the second b lost nothing. In the first, b's own witness ran short of CPU after the last drop, as other work began on the machine, and b lost 20 s.
-The new tests were not run without the fix.
+**Test.** `VerifierShedding.H908_*` and `WatcherTest.H908_*`. The tester's script then told all 15 drops in two runs. In the second b lost nothing. In the first, b's own witness ran short of CPU after the last drop, as other work began on the machine, and b lost 20 s. A third, with the final shedder, told all 15, but b read `tap_overflow` for 6 s, which was not traced.
+The `VerifierShedding` tests fail on the old shedder. The others were not run without the fix.
 
 **Cost.** A second flood, of under half the first, is shed up to 5 s later. Together with the other fixes of floods, [`bench overload` got worse](../who-pays-for-a-flood.md#a-lasting-overload).
