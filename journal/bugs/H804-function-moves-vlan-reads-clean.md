@@ -14,6 +14,6 @@ so this needs a decision. Cause: tags are only in the envelope, which is compare
 
 **Cost.** A route that moves to another VLAN leaves its live connections unknown for 25 s. A witness that has seen a tag keeps a table of the frames inside; its CPU was not measured.
 
-**Test.** `Unchecked.H804_*` and `Around.H804_*`, which fails without the fix. The script that first showed the bug passes, with and without `--control`.
+**Test.** `Unchecked.H804_*`, which fails without the fix, and `Around.H804_*`, which we did not run so. The script that first showed the bug passes, with and without `--control`.
 
 **Since.** A tester (a model) found [N2702](N2702-bridge-behind-router-moves-vlan-clean.md) and [N2710](N2710-function-changes-vlan-kind-clean.md), which are fixed. What is left is [N2703](N2703-first-frames-in-other-vlan-clean.md).

@@ -12,4 +12,4 @@ Cause: `form_of` calls any frame that is not IP an unknown tag. Fix: only if `Co
 
 **Cost.** None.
 
-**Test.** `Around.H811_*`, which fails without the fix. The script that first showed the bug passes, with and without `--control`.
+**Test.** `Around.H811_*`, which we did not run without the fix. The script that first showed the bug passes, with and without `--control`.

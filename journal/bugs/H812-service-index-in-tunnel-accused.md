@@ -13,4 +13,4 @@ networks.md: "Any function may set the index and the header's TTL." In Geneve or
 
 **Cost.** None.
 
-**Test.** `Around.H812_*`, which fails without the fix. The script that first showed the bug passes, with and without `--control`.
+**Test.** `Around.H812_*`, which we did not run without the fix. The script that first showed the bug passes, with and without `--control`.

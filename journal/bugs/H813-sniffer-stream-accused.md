@@ -12,6 +12,6 @@ a million packets. Fix: refuse if many frames hold an entry packet at some offse
 
 **Cost.** The survey looks at the first 96 bytes of each datagram. An encrypted UDP tunnel at one end cannot be recognised so, and is still accused.
 
-**Test.** `Around.H813_*`, which fails without the fix. The script that first showed the bug passes, with and without `--control`.
+**Test.** `Around.H813_*`, which we did not run without the fix. The script that first showed the bug passes, with and without `--control`.
 
 **Since.** This caused [N2701](N2701-rejected-protocol-refused.md), which is fixed.

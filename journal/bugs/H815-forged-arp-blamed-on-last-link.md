@@ -11,4 +11,4 @@ ARP that a function or the first link forges is `inject` on the last link. Cause
 
 **Cost.** A capture of a function's input that also holds what the function sends backwards has the link before it accused.
 
-**Test.** `Around.H815_H816_*`, which fails without the fix. The script that first showed the bug passes, with and without `--control`.
+**Test.** `Around.H815_H816_*`, which we did not run without the fix. The script that first showed the bug passes, with and without `--control`.

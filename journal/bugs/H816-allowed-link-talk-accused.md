@@ -11,6 +11,6 @@ A bridge's own ARP is 3 inject on the last link, with `link_talk` and with `--ma
 
 **Cost.** None.
 
-**Test.** `Around.H815_H816_*`, which fails without the fix. The script that first showed the bug passes, with and without `--control`.
+**Test.** `Around.H815_H816_*`, which we did not run without the fix. The script that first showed the bug passes, with and without `--control`.
 
 **Since.** What is left is [N2705](N2705-bridges-own-arp-accuses-link-before.md).

@@ -11,4 +11,4 @@ captures.md: `--out` has "all its frames, byte for byte". Whole frames of 1,514 
 
 **Cost.** None.
 
-**Test.** `SnapLength.H818_*`, which fails without the fix. The script that first showed the bug passes, with and without `--control`.
+**Test.** `SnapLength.H818_*`, which we did not run without the fix. The script that first showed the bug passes, with and without `--control`.

@@ -12,6 +12,6 @@ A NAT translates the outer header of ten GRE packets: 10 modify at the NAT, and 
 
 **Cost.** None.
 
-**Test.** `Around.H820_*`, which fails without the fix. The script that first showed the bug passes, with and without `--control`.
+**Test.** `Around.H820_*`, which we did not run without the fix. The script that first showed the bug passes, with and without `--control`.
 
 **Since.** This caused [N2700](N2700-nat-redirects-tunnel-packet-clean.md), which is fixed. What is left is [N2707](N2707-other-tunnels-through-nat-accused.md).

@@ -13,6 +13,6 @@ makes the frame one family with its own original, so the count balances. Fix: do
 
 **Cost.** None.
 
-**Test.** `Entering.H823_*`, which fails without the fix. The script that first showed the bug passes, with and without `--control`.
+**Test.** `Entering.H823_*`, which we did not run without the fix. The script that first showed the bug passes, with and without `--control`.
 
 **Since.** This caused [N2711](N2711-replayed-keepalive-counted-twice.md), which is fixed.

@@ -12,4 +12,4 @@ Cause (likely): `Aligner::place_unknown` bounds it by the next anchor, so it see
 
 **Cost.** An injection, and a drop of its connection's next packet on that hop, now read as one `modify`, as they do in the other order.
 
-**Test.** `TwoPaths.H825_*`, which fails without the fix. The script that first showed the bug passes, with and without `--control`.
+**Test.** `TwoPaths.H825_*`, which we did not run without the fix. The script that first showed the bug passes, with and without `--control`.

@@ -16,4 +16,4 @@ Cause (likely): `Aligner::run_by_count` counts between two markers, and a packet
 
 **Cost.** Without `--entry`, an injection near such a stretch, or within 30 s after a drop, is only a doubt.
 
-**Test.** `TwoPaths.H827_*`, which fails without the fix. The script that first showed the bug passes, with and without `--control`.
+**Test.** `TwoPaths.H827_*`, which we did not run without the fix. The script that first showed the bug passes, with and without `--control`.

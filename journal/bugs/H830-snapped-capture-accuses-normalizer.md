@@ -12,4 +12,4 @@ Cause (likely): `excuse_if_untiable` is reached only by frames that match nothin
 
 **Cost.** If such a frame looks merged, it excuses any number of that function's drops around it.
 
-**Test.** `Entering.H830_*`, which fails without the fix. The script that first showed the bug passes, with and without `--control`.
+**Test.** `Entering.H830_*`, which we did not run without the fix. The script that first showed the bug passes, with and without `--control`.

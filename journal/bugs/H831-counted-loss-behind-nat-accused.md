@@ -12,4 +12,4 @@ in its successor's `merged`, and `most_merged_` counts only this capture's own m
 
 **Cost.** Such a count excuses more.
 
-**Test.** `Entering.H831_*`, which fails without the fix. The script that first showed the bug passes, with and without `--control`.
+**Test.** `Entering.H831_*`, which we did not run without the fix. The script that first showed the bug passes, with and without `--control`.

@@ -12,6 +12,6 @@ In plain GRE all four are tampered. Cause: the constructor of `Dissected` keeps 
 
 **Cost.** A hop that changes the headers of over nine in ten such frames passes for a second session, as with any habit.
 
-**Test.** `Around.H832_*`, which fails without the fix. The script that first showed the bug passes, with and without `--control`.
+**Test.** `Around.H832_*`, which we did not run without the fix. The script that first showed the bug passes, with and without `--control`.
 
 **Since.** That tenth caused [N2706](N2706-mirror-sessions-accused.md) and left [N2708](N2708-lone-erspan-packet-killed-clean.md). Their entries give today's rule.

@@ -25,4 +25,4 @@ Left to try: give the length bits of its own in the envelope, and let no functio
 
 **Cost.** A function whose card pads with other bytes than zeros needs the permission, as it does live.
 
-**Test.** `Around.N1051_*`, which fails without the fix. The script that first showed the bug passes, with and without `--control`.
+**Test.** `Around.N1051_*`, which we did not run without the fix. The script that first showed the bug passes, with and without `--control`.

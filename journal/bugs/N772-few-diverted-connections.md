@@ -26,6 +26,6 @@ the entry, and nothing in a capture says whose that is. To doubt an even spread 
 
 **Cost.** A router with two next hops exits 3 until they are named. Named, even [N778](N778-uneven-paths-not-clean.md)'s is clean. Three tests that asked for the old answer now name them.
 
-**Test.** `Around.N772_*`, which fails without the fix. The script that first showed the bug passes, with and without `--control`.
+**Test.** `Around.N772_*`, which we did not run without the fix. The script that first showed the bug passes, with and without `--control`.
 
 **Since.** [N2709](N2709-named-receiver-lets-stranger-pass.md) narrowed the rule for hosts.
