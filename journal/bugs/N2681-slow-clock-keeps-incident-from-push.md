@@ -10,6 +10,6 @@ It showed in 5 of 5 runs. With a right clock it passed (1 run). On d532ee2e it p
 
 **Cause.** Only read. `Subscription::is_due` compares the acknowledging gateway's wall clock with `all_told_at_`, which is on the pusher's.
 
-**What closed it.** The incident's own first time must be before that moment too, so the tagger's clock has to agree. One that came late in a backlog, and was acknowledged by a slow clock before it was sent, is still left out.
+**What closed it.** The incident's own first time must be 5 s before that moment too, so the tagger's clock has to agree. With no margin the script still failed, since a verdict follows its packets by a second or two. One that came late in a backlog, and was acknowledged by a slow clock before it was sent, is still left out.
 
 **Test.** `Subscriptions.N2681_*`. We did not run it without the fix. The tester's script passes.

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Nanos kPollPause = kSecond;
 constexpr Nanos kLongestInOrder = 2 * kSecond;
+constexpr Nanos kTimeToSave =
+    5 * kSecond;  // From a block's first packet to its verdict, unless the chain is behind.
 constexpr int kMostPausesToRetry = 3;
 constexpr int kMostToldSaved = 256;          // Over two pages.
 constexpr const char* kEveryIncident = "*";  // As the id in a saved Told.
@@ -77,11 +79,12 @@ bool Subscription::is_due(const Json& incident) const {
     return told == told_.end() || told->second.as != standing_of(incident);
   if (told != told_.end()) return !told->second.as.starts_with(standing_of(incident));
   // The tagger's clock and the acknowledging gateway's must agree that it was among those told.
-  const auto is_old = [&](const std::string& text) {
+  const auto is_old = [&](const std::string& text, Nanos by) {
     const auto time = parse_time(text);
-    return time && *time < all_told_at_;
+    return time && *time < all_told_at_ - by;
   };
-  return !is_old(incident.value("first_time", "")) || !is_old(incident["acknowledged"].value("time", ""));
+  return !is_old(incident.value("first_time", ""), kTimeToSave) ||
+         !is_old(incident["acknowledged"].value("time", ""), 0);
 }
 
 void Subscription::send(News news) {

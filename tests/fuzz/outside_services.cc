@@ -65,8 +65,14 @@ std::vector<std::string> sign_in_seeds() {
                               {"email", "a@example.org"},
                               {"email_verified", true},
                               {"groups", {"staff"}}};
-  return {fmt::format("{}\n{}\n{}", claims.dump(), key_set(providers_key()).dump(),
-                      sign(claims, providers_key()))};
+  // These two are fixed, so that the mutation test tries the same inputs each time.
+  const char* keys = R"({"keys":[{"kty":"EC","x":"ROUeTsZ88IZM2yFfwmwut1wECd6WdYV012aeA0LjSl4")"
+                     R"(,"y":"6FabfR4SwRJMQ_Sof9UQUzumSwXP1bh7TVpz8hHv0jE","crv":"P-256"}]})";
+  const char* token =
+      "eyJhbGciOiJFUzI1NiJ9.eyJpc3MiOiJodHRwczovL2lkLmV4YW1wbGUiLCJhdWQiOiJwYWdlIiwic3V"
+      "iIjoidTEiLCJub25jZSI6Im9uY2UiLCJleHAiOjExMDAsImdyb3VwcyI6InN0YWZmIn0.qbnFTrZGoJF"
+      "qWwzOkR5REHY6YY01Z-FONpoPpUiMDEO5CMKqvUfRKXaSVjSW3is1LdDtwpQXbYXnjaVJ66_csQ";
+  return {fmt::format("{}\n{}\n{}", claims.dump(), keys, token)};
 }
 
 bool run_sign_in(std::string_view input) {

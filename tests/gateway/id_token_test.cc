@@ -50,6 +50,13 @@ TEST_F(IdTokens, GiveTheGreatestScopeThatIsGranted) {
   EXPECT_THAT(read_with("groups", "staffers"), HasSubstr("no access"));
 }
 
+TEST_F(IdTokens, N2720_WithMisplacedPaddingAreRefused) {
+  EXPECT_THAT(read("a=bc." + sign(claims, key)), HasSubstr("none of the provider's keys"));
+  json keys = key_set(key);
+  keys["keys"][0]["x"].get_ref<std::string&>()[1] = '=';
+  EXPECT_FALSE(read_id_token(sign(claims, key), keys, {}, "once", 0));
+}
+
 TEST_F(IdTokens, AreRefusedForAnyWrongClaim) {
   EXPECT_THAT(read_with("iss", "https://other.example"), HasSubstr("another issuer"));
   EXPECT_THAT(read_with("aud", "other"), HasSubstr("another client"));

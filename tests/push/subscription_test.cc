@@ -30,7 +30,7 @@ class Subscriptions : public testing::Test {
   void raise_acknowledged(const std::string& id, Nanos at) {
     raise(id);
     feed.back()["acknowledged"] = {{"time", format_time(at)}};
-    feed.back()["first_time"] = format_time(at);
+    feed.back()["first_time"] = format_time(at - 9 * kSecond);
   }
 
   pb::PushProgress progress() const {
@@ -237,7 +237,7 @@ TEST_F(Subscriptions, N2681_SendWhatASlowClockAcknowledged) {
   subscribe();
   world.run_for(10 * kSecond);
   raise_acknowledged("a", parts.runtime.wall() - 120 * kSecond);
-  feed.back()["first_time"] = format_time(parts.runtime.wall());
+  feed.back()["first_time"] = format_time(parts.runtime.wall() - 2 * kSecond);
   world.run_for(10 * kSecond);
   EXPECT_THAT(received, ElementsAre("a"));
 }

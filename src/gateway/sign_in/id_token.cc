@@ -23,8 +23,20 @@ bool suits(cjose_jws_t* jws, const json& key) {
   return (type == "RSA" && (family == "RS" || family == "PS")) || (type == "EC" && family == "ES");
 }
 
+// The library aborts on a misplaced '=', so it is shown none. JOSE has no padding, but some providers pad
+// keys.
+json public_part(const json& key) {
+  json part = json::object();
+  for (const char* name : {"kty", "crv", "x", "y", "n", "e"}) {
+    const std::string value = key.value(name, "");
+    if (!value.empty()) part[name] = value.substr(0, value.find('='));
+  }
+  return part;
+}
+
 std::optional<std::string> signed_by(const std::string& token, const json& key) {
-  const std::string text = key.dump();
+  if (token.find('=') != std::string::npos) return std::nullopt;
+  const std::string text = public_part(key).dump();
   const std::unique_ptr<cjose_jwk_t, decltype(&cjose_jwk_release)> jwk(
       cjose_jwk_import(text.data(), text.size(), nullptr), cjose_jwk_release);
   const std::unique_ptr<cjose_jws_t, decltype(&cjose_jws_release)> jws(
