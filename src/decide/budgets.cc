@@ -1,10 +1,16 @@
 #include "decide/budgets.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "decide/limits.h"
 
 namespace cw::decide {
+
+void GapCounts::add(const Half& gap) {
+  for (uint32_t hops = gap.hops(); hops != 0; hops &= hops - 1)
+    left_[{std::countr_zero(hops), gap.extra, gap.to}] += gap.budget;
+}
 
 GapCounts::Accounts::const_iterator GapCounts::find(const Half& half) const {
   const auto account = left_.lower_bound({half.hop, !half.extra, half.seen.lo});

@@ -13,7 +13,8 @@ namespace cw::decide {
 // later.
 class GapCounts {
  public:
-  void add(const Half& gap) { left_[{gap.hop, gap.extra, gap.to}] += gap.budget; }
+  // Each hop that shares a count gets all of it.
+  void add(const Half& gap);
   // Both return false if it is proven that none is left for the half.
   bool can_pay(const Half& half) const { return find(half) != left_.end() || half.seen.lo <= forgotten_to_; }
   bool pay(const Half& half);

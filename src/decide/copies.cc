@@ -41,7 +41,9 @@ void Copies::transfer(Archive& archive, Fates& fates, size_t hops) {
   bool is_plain = entered == 1 && left == 0 && size() == 1 && must + may + open + credited + traced == 0 &&
                   exits.empty() && suspects == 0 && health == Health::kHealthy && unpadded == 0;
   bool has_ttl = most_ttl != 0;
-  archive.flags(is_plain, has_ttl, mixed, shared, spoilt, early, steep, turned_up);
+  bool has_hidden = hidden != 0;
+  archive.flags(is_plain, has_ttl, mixed, shared, spoilt, early, steep, turned_up, has_hidden);
+  if (has_hidden) archive.number(hidden);
   archive.names(names);
   if (has_ttl) archive.number(least_ttl);
   if (has_ttl) archive.number(most_ttl);

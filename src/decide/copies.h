@@ -42,6 +42,7 @@ struct Copies {
   int64_t entered = 0;
   int64_t left = 0;
   uint32_t traced = 0;  // So many have been told as led round, and are not yet proven missing.
+  uint64_t hidden = 0;  // For ExitGaps::take().
   Nanos born = 0;
 
   // Until when packets turned up that may be these, altered or led round, and the gap that excused them.

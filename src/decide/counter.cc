@@ -52,7 +52,8 @@ void Counter::note_gap(const Gap& gap, bool extra, Nanos reach, Tick& tick) {
   if (gap.count == Gap::kUnbounded || gap.count == 0) return;
   // A datagram's later fragments have no ports, and so are of another connection.
   const uint32_t budget = rules_.recuts ? std::min(gap.count, Gap::kUnbounded / 2) * 2 : gap.count;
-  tick.teller.add({.hop = hop_, .extra = extra, .budget = budget, .from = gap.from, .to = reach}, tick.fates);
+  tick.counts.emplace_back(
+      gap, Half{.hop = hop_, .extra = extra, .budget = budget, .from = gap.from, .to = reach});
 }
 
 void Counter::add_entry_gap(const Gap& gap, Tick& tick) {
@@ -165,7 +166,9 @@ bool Counter::is_harmed(const Copies& copies, const Sighting& exit) const {
 Counter::Excuse Counter::shadow_over(const Sighting& exit, uint8_t instance, const Tick& tick) const {
   Excuse excuse;
   for (const Lane& lane : lanes_) {
-    if (exit.lo > lane.shadow.until() || is_barred(barred_, lane.source(), instance)) continue;
+    if (exit.lo > lane.shadow.until() || is_barred(barred_, lane.source(), instance) ||
+        (exit.not_from >> lane.source().point & 1) != 0)
+      continue;
     const bool is_foreign = kind_ == Hop::kLink && exit.lo > opaque_until_ &&
                             exit.lo + kAskedWithin > tick.now && !tick.may_have_passed(lane.source(), exit);
     if (is_foreign && tick.is_watched(lane.source())) continue;
@@ -279,17 +282,26 @@ void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
   assert(is_paid || (rules_.may_send ? tick.out.sent.back().seen : tick.strangers.back().seen).hi == exit.hi);
 }
 
+// Whether the first entry that is owed may have left unlogged. If so it takes a count, where the gaps have
+// one.
+bool Counter::try_to_hide(Copies& copies, const ExitGaps::Reach& gaps) const {
+  const Nanos lo = copies.entries[copies.must].lo;
+  return lo <= gaps.until && (lo <= gaps.unbounded_until || rules_.recuts || rules_.may_drop ||
+                              exit_gaps_.take(copies.hidden, lo));
+}
+
 // Moves the mark of the fewest owed. Returns whether an entry that was logged is left to pay for the exit.
 bool Counter::pay(Copies* copies, uint64_t name, const Sighting& exit, Id id, Nanos now) {
   const bool takes_entry = copies != nullptr && copies->must < copies->size();
   if (takes_entry) {
     // An entry that may have left unlogged needs no exit, and leaves this one to the next.
-    const Nanos hidden = gaps_of(*copies).until;
-    for (uint32_t& must = copies->must; must + 1 < copies->size() && copies->entries[must].lo <= hidden;
-         ++must) {
+    const ExitGaps::Reach gaps = gaps_of(*copies);
+    for (uint32_t& must = copies->must; must + 1 < copies->size() && try_to_hide(*copies, gaps); ++must) {
       if (rules_.may_drop) owed_.add(name, copies->entries[must].hi, now);
     }
     ++copies->must;
+  } else if (copies != nullptr && copies->hidden > 0) {
+    --copies->hidden;  // That one had not left after all.
   }
   if (!rules_.may_drop) return copies != nullptr && copies->left < copies->entered;
   if (takes_entry) return true;
@@ -329,7 +341,10 @@ void Counter::take_none(Classes::iterator found, const Sighting& exit, Id id, bo
   Copies& copies = found->second;
   Ending outcome = ending(copies.spoilt ? Fate::kCopies : Fate::kVouched);
   for (const Lane& lane : lanes_) {
-    if (!copies.mixed && lane.source() != copies.source) continue;
+    if (!copies.mixed && lane.source() != copies.source) {
+      if (exit.lo <= lane.shadow.until()) tick.stand_ins.push_back({exit.digest, id});
+      continue;
+    }
     copies.early |= exit.lo <= lane.shadow.unvouched_until();
     if (copies.early) outcome.worsen(ending(Fate::kGap, lane.shadow.cause()));
   }

@@ -26,6 +26,13 @@ struct Tick {
   std::function<bool(Source)> is_watched;
   std::function<Unlogged&(int link)> unlogged_into;
   Id last_exit = Id::kNone;  // Of the hop that is being counted.
+  // The exits of a link that took one source's entries, and may have passed another unlogged.
+  struct StandIn {
+    uint64_t digest = 0;
+    Id exit = Id::kNone;
+  };
+  std::vector<StandIn> stand_ins;
+  std::vector<std::pair<Gap, Half>> counts;  // The gaps that have just begun, and each one's count at a hop.
 };
 
 // Counts the packets that enter and leave one link, or one instance of a function.
@@ -60,6 +67,15 @@ class Counter {
   // Calls `expect` once for each entry that may leave unlogged, with its class and its `hi`.
   void credit(const std::function<void(const Copies&, Nanos)>& expect);
   void credit_again();
+  // Visits the digest of each class of which a packet has not come out, and may have done so unlogged.
+  void for_each_astray(const auto& visit) const {
+    for (const auto& [key, copies] : classes_) {
+      if (copies.left < copies.entered && copies.born <= gaps_of(copies).until) visit(copies.names.digest);
+    }
+    for (const auto& [key, single] : singles_) {
+      if (single.lo <= exit_gaps_.widest().until) visit(single.names.digest);
+    }
+  }
   // A function may get that packet unlogged. Unless `is_watched`, the link below does not ask what it may
   // pass on.
   void expect(const Copies& copies, Nanos by, bool is_watched, Nanos now);
@@ -195,6 +211,7 @@ class Counter {
 
   bool owes(const Copies& copies) const { return rules_.owes(copies.born, copies.entries.back().hi); }
   ExitGaps::Reach gaps_of(const Copies& copies) const;
+  bool try_to_hide(Copies& copies, const ExitGaps::Reach& gaps) const;
   bool is_harmed(const Copies& copies, const Sighting& exit) const;
   bool pay(Copies* copies, uint64_t name, const Sighting& exit, Id id, Nanos now);
   void excuse_as_old(Stranger& stranger, const Sighting& exit, bool by_twin, Tick& tick);

@@ -171,8 +171,11 @@ void Counter::expire(Copies& copies, Limits limits, Nanos bound, bool is_watched
     half.paired = copies.traced > 0;
     copies.traced -= half.paired;
     if (half.near_gap) half.to = tick.now;
-    // Copies that touch a gap cannot be counted against it.
-    if (half.near_gap && (copies.left > 0 || half.seen.lo <= gaps.unbounded_until)) continue;
+    // Nothing says which copy is missing, so their class draws on a gap's count by itself.
+    if (half.near_gap && (copies.left > 0 || half.seen.lo <= gaps.unbounded_until)) {
+      if (try_to_hide(copies, gaps)) continue;
+      half.near_gap = false;
+    }
     if (half.near_gap && is_further_part(half.seen.connection, tick.now, tick.now)) continue;
     half.near_gap &= !half.paired || !half.lone;  // It is known to have been led round.
     if (!half.near_gap) lost_.add(name_of(copies.names), half.to, tick.now);

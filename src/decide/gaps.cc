@@ -21,6 +21,28 @@ void ExitGaps::add(const Gap& gap, Nanos now) {
   });
   own.cover({gap.to, gap.count == Gap::kUnbounded ? gap.to : kLongAgo, gap.cause});
   widest_.cover(placed_.emplace_back(own));
+  if (gap.count != Gap::kUnbounded && gap.count > 0) count(gap, now);
+}
+
+void ExitGaps::count(const Gap& gap, Nanos now) {
+  while (!counted_.empty() && counted_.front().until + kLateLimit < now) {
+    uncounted_until_ = counted_.front().until;
+    counted_.erase(counted_.begin());
+  }
+  if (counted_.size() == kMostCounted) {
+    counted_[1].first = counted_[0].first;
+    counted_.erase(counted_.begin());
+  }
+  counted_.push_back({std::max(gap.to, counted_.empty() ? kLongAgo : counted_.back().until), packets_});
+  packets_ += gap.count;
+}
+
+bool ExitGaps::take(uint64_t& next, Nanos lo) const {
+  if (lo <= uncounted_until_) return true;
+  const auto gap = std::ranges::lower_bound(counted_, lo, {}, &Counted::until);
+  if (gap == counted_.end() || next >= packets_) return false;
+  next = std::max(next, gap->first) + 1;
+  return true;
 }
 
 ExitGaps::Reach ExitGaps::of(int hop, Source from, Nanos entered, Barred barred) const {
@@ -35,6 +57,7 @@ ExitGaps::Reach ExitGaps::of(int hop, Source from, Nanos entered, Barred barred)
 }
 
 void ExitGaps::add_unplaced(const Reach& reach) {
+  uncounted_until_ = reach.until;
   unplaced_.cover(reach);
   widest_.cover(reach);
 }
@@ -47,6 +70,13 @@ void ExitGaps::transfer(Archive& archive) {
     archive.number(reach.cause);
     if (archive.reading()) widest_.cover(reach);
   };
+  archive.time(uncounted_until_);
+  archive.number(packets_, uint64_t{1} << 62);
+  archive.list(counted_, [&](Counted& gap) {
+    archive.time(gap.until);
+    archive.number(gap.first, packets_);
+    archive.require(counted_.size() <= kMostCounted && std::ranges::is_sorted(counted_, {}, &Counted::until));
+  });
   transfer_reach(unplaced_);
   archive.list(placed_, [&](Placed& gap) {
     transfer_reach(gap);

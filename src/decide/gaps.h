@@ -26,6 +26,10 @@ class ExitGaps {
   // Of those that entered `hop` from that source, the last of them by `entered`.
   Reach of(int hop, Source from, Nanos entered, Barred barred) const;
 
+  // The packets that the gaps have counted are numbered, and a class may take each for one of its own. This
+  // takes the first from `next` on that an entry with this `lo` can be, and returns false if there is none.
+  bool take(uint64_t& next, Nanos lo) const;
+
   // Format 2 did not say whose gaps they were.
   void add_unplaced(const Reach& reach);
   void transfer(Archive& archive);
@@ -36,6 +40,17 @@ class ExitGaps {
     Nanos listed = kLongAgo;
   };
 
+  struct Counted {
+    Nanos until = kLongAgo;  // Never falls along the list.
+    uint64_t first = 0;      // The number of its first packet.
+  };
+  static constexpr size_t kMostCounted = 8;
+
+  void count(const Gap& gap, Nanos now);
+
+  std::vector<Counted> counted_;
+  uint64_t packets_ = 0;
+  Nanos uncounted_until_ = kLongAgo;  // Of the gaps whose counts are forgotten.
   std::vector<Placed> placed_;
   Reach unplaced_;  // Those that are long over.
   Reach widest_;

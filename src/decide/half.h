@@ -19,6 +19,7 @@ struct Half {
   int hop = 0;
   bool extra = false;
   uint32_t budget = 0;  // Not 0 if it is a gap's count.
+  uint32_t shared = 0;  // If several hops draw on that count, a bit for each.
 
   Names names;      // The envelope has only the bits that its hop must keep.
   uint8_t ttl = 0;  // If its hop must keep it.
@@ -45,6 +46,8 @@ struct Half {
   Id entry = Id::kNone;  // The missing packet, or the clue's. The half holds it until it is told.
   // The packet that came out just before an extra one, as far up the chain as it has been followed.
   Id beside = Id::kNone;
+
+  uint32_t hops() const { return shared | 1U << hop; }
 };
 
 // What one more half says about the number of deeds.

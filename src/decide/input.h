@@ -71,6 +71,8 @@ struct Sighting : Names {
   // If not 0, its own connection. `connection` is then the one that it seems to be of, to the hop above.
   uint32_t left_as = 0;
   uint32_t label = 0;  // At a tagger: the caller's own note. It comes back in a Packet, and is never renamed.
+  // A bit for each point whose selectors would not have sent it here. No gap at those excuses it.
+  uint32_t not_from = 0;
 };
 
 // The caller's own note of why there was a gap. It comes back with all that the gap explains.
@@ -86,6 +88,7 @@ inline constexpr Cause kMayBeOld = 0xfffc;  // An Extra that has `forgot` may be
 //
 // A standstill is kUnlogged at every source, and a change of path at every source that it touches. A core
 // that starts in the middle of traffic needs the same, with `forgot`. Gaps may overlap, or be given twice.
+// Equal ones at the same side of several legs of a function share their count.
 struct Gap {
   static constexpr uint32_t kUnbounded = UINT32_MAX;
 

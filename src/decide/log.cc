@@ -100,7 +100,8 @@ void Log::transfer(Archive& archive, Fates& fates, Nanos now) {
     bool has_ttl = sighting.ttl != 0;
     bool is_short = sighting.unpadded != 0;
     bool has_alias = sighting.alias != 0;
-    archive.flags(sighting.again, is_tied, is_unwell, has_ttl, is_short, has_alias);
+    bool is_steered = sighting.not_from != 0;
+    archive.flags(sighting.again, is_tied, is_unwell, has_ttl, is_short, has_alias, is_steered);
     archive.bounds(sighting.lo, sighting.hi);
     if (archive.reading()) hi_ = std::max(hi_, sighting.hi);
     if (archive.reading() && i >= taken_) {
@@ -115,6 +116,7 @@ void Log::transfer(Archive& archive, Fates& fates, Nanos now) {
     if (has_ttl) archive.number(sighting.ttl);
     if (is_short) archive.number(sighting.unpadded);
     if (has_alias) archive.name(sighting.alias);
+    if (is_steered) archive.number(sighting.not_from);
     if (i < taken_) continue;
     sighting.sent_by = std::max(sighting.sent_by, sighting.hi);
     Nanos hi = sighting.hi;

@@ -1,6 +1,7 @@
 #include "decide/matching.h"
 
 #include <algorithm>
+#include <bit>
 #include <cassert>
 
 namespace cw::decide {
@@ -34,7 +35,8 @@ bool Matching::fit(const Half& a, const Half& b) const {
   const Half& extra = a.extra ? a : b;
   const bool same_hop = a.hop == b.hop;
   if (extra.to < missing.from) return false;
-  if (a.budget > 0 || b.budget > 0) return same_hop && (a.near_gap || b.near_gap) && extra.from <= missing.to;
+  if (a.budget > 0 || b.budget > 0)
+    return (a.hops() & b.hops()) != 0 && (a.near_gap || b.near_gap) && extra.from <= missing.to;
   // A link that may skip functions may also have sent it to one of those.
   const bool is_skipped = extra.hop >= shapes_[missing.hop].top && shapes_[extra.hop].kind == Hop::kLink;
   const bool has_mirror = shapes_[a.hop].kind == Hop::kMirror || shapes_[b.hop].kind == Hop::kMirror;
@@ -51,10 +53,11 @@ bool Matching::is_near_forgotten(const Half& half) const {
 // The best kind of mate comes first. That changes only the names of findings.
 template <typename Each>
 void Matching::for_keys(const Half& half, Each each) const {
-  const uint64_t hop = ~uint64_t{0} - (uint64_t{2} * half.hop << 32);
-  const Key gaps{hop - (uint64_t{1} << 32)};
-  if (half.budget > 0) return each(gaps);
-  if (half.near_gap) each(gaps);
+  const auto key_of = [](uint64_t hop) { return ~uint64_t{0} - (2 * hop << 32); };
+  for (uint32_t hops = half.budget > 0 || half.near_gap ? half.hops() : 0; hops != 0; hops &= hops - 1)
+    each(Key{key_of(std::countr_zero(hops)) - (uint64_t{1} << 32)});
+  if (half.budget > 0) return;
+  const uint64_t hop = key_of(half.hop);
   each(Key{half.names.digest, kLateLimit});
   if (half.names.family != half.names.digest) each(Key{half.names.family, kLateLimit});
   each(Key{hop - (shapes_[half.hop].translates ? 0 : half.names.connection)});
@@ -260,6 +263,23 @@ Matching::Number Matching::find_mirrored(const Half& half) const {
   return kNone;
 }
 
+Matching::Number Matching::find_led_to_mirror(const Half& extra) const {
+  if (!extra.extra || extra.is_echo || shapes_[extra.hop].kind != Hop::kMirror) return kNone;
+  Half on_link = extra;
+  while (on_link.hop + 1 < std::ssize(shapes_) && shapes_[on_link.hop].kind == Hop::kMirror) ++on_link.hop;
+  return glance(on_link, [&](Number number) {
+    const Half& missing = (*this)[number];
+    return missing.hop < extra.hop && (missing.mirrored >> extra.hop & 1) == 0;
+  });
+}
+
+uint32_t Matching::hops_sharing(const Half& half) const {
+  uint32_t hops = 0;
+  int64_t work = kGlance;
+  find(half, kTaken, work, [&](Number number) { return hops |= (*this)[number].shared, false; });
+  return hops & ~(1U << half.hop);
+}
+
 bool Matching::has_count_left(const Half& half) const {
   const auto needs_none = [&](Number number) {
     const Half& holder = (*this)[number];
@@ -369,9 +389,11 @@ void Matching::transfer(Archive& archive) {
     bool is_gap = half.budget > 0;
     bool is_mirrored = half.mirrored != 0;
     bool is_matched = node.mates > 0;
+    bool is_shared = half.shared != 0;
     archive.flags(half.extra, half.lone, half.harmed, half.near_gap, is_gap, is_matched, half.named,
                   half.may_be_late, half.paired, half.is_foreign, half.is_arrival, node.is_unproven,
-                  is_excused, is_mirrored, half.is_echo);
+                  is_excused, is_mirrored, half.is_echo, is_shared);
+    if (is_shared) archive.number(half.shared, UINT32_MAX >> (31 - last_hop));
     if (is_mirrored) archive.number(half.mirrored);
     if (is_excused) excuse(number);
     archive.number(half.hop, last_hop);

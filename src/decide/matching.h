@@ -57,6 +57,9 @@ class Matching {
   // Twins are told together, which leaves that count over.
   bool has_count_left(const Half& half) const;
 
+  // The other hops that draw on the spent counts beside it, a bit for each.
+  uint32_t hops_sharing(const Half& half) const;
+
   // The oldest such twin that its hop cannot tell from it, however many copies there are. The two are one
   // packet that was held too long, and came out whole. A half beside a gap has none.
   Number find_held_twin(const Half& half) const;
@@ -66,6 +69,9 @@ class Matching {
   // A deed ahead of a mirror leaves the same half on its link and on each mirror's. This finds the one of
   // those that counts, unless it has a half of this hop already.
   Number find_mirrored(const Half& half) const;
+
+  // For an extra half at a mirror: one that is missing above with its bytes, and has none of that mirror yet.
+  Number find_led_to_mirror(const Half& extra) const;
 
   // Visits a few of the halves that fit it, of each sort.
   void for_rivals(const Half& half, const std::function<void(const Half&)>& visit) const;

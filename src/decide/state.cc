@@ -138,9 +138,11 @@ void Core::State::step(Output& out) {
 
   for (; !gaps_.empty() && gaps_.begin()->first <= now; gaps_.erase(gaps_.begin()))
     admit(gaps_.begin()->second, tick);
+  give_counts(tick.counts);
   gather();
   for (auto& [where, counter] : counters_) {
     count(where, counter, tick);
+    if (!tick.stand_ins.empty()) doubt_stand_ins(where.first, std::exchange(tick.stand_ins, {}));
     share_exits(where, counter);
     warn_function_below(where.first, counter);
   }
@@ -184,6 +186,39 @@ void Core::State::admit(const Gap& gap, Tick& tick) {
   if (gap.kind != Gap::kUnsent || hops_below_[point] != 0) return;
   Gap& last = unsent_.try_emplace(gap.source, gap).first->second;
   if (gap.to > last.to) last = gap;
+}
+
+// A packet is in one leg of a function, and enters one hop below, mirrors apart. So the hops share the count
+// of a gap, and of equal gaps at the same side of the function's other legs.
+void Core::State::give_counts(std::span<const std::pair<Gap, Half>> counts) {
+  struct Shared {
+    Half half;
+    std::vector<std::pair<uint8_t, int>> members;  // A point and a hop. If one comes again, so has the lapse.
+  };
+  const auto lapse_of = [&](const Gap& gap, const Half& half) {
+    int point = gap.source.point;
+    if (const size_t function = (point - 1) | 1; point > 0 && function < chain_.size()) {
+      for (const int leg : chain_[function].legs) point = std::min(point, leg + (gap.source.point + 1) % 2);
+    }
+    const int mirror = chain_[half.hop].kind == Hop::kMirror ? half.hop : -1;
+    return std::array<int64_t, 9>{point,  gap.source.instance, gap.kind,   gap.cause, gap.from,
+                                  gap.to, half.budget,         half.extra, mirror};
+  };
+  std::vector<Shared> all;
+  std::multimap<std::array<int64_t, 9>, size_t> by_lapse;
+  for (const auto& [gap, half] : counts) {
+    const std::pair member(gap.source.point, half.hop);
+    auto [at, end] = by_lapse.equal_range(lapse_of(gap, half));
+    while (at != end && std::ranges::count(all[at->second].members, member) > 0) ++at;
+    if (at == end) {
+      at = by_lapse.emplace(lapse_of(gap, half), all.size());
+      all.push_back({half});
+    }
+    Shared& shared = all[at->second];
+    shared.members.push_back(member);
+    if (half.hop != shared.half.hop) shared.half.shared = shared.half.hops() | half.hops();
+  }
+  for (const Shared& shared : all) teller_.add(shared.half, fates);
 }
 
 // Takes this tick's sightings from the logs. Each is held until all hops that it enters have had it.
@@ -267,6 +302,25 @@ void Core::State::mark_replays(std::span<Stranger> strangers) const {
   }
   for (Stranger& stranger : strangers)
     stranger.is_replay = !stranger.harmed && passed[stranger.names.digest] > 0;
+}
+
+// If a twin was seen on its way to a blind instance, the link may have dropped either.
+void Core::State::doubt_stand_ins(int link, std::vector<Tick::StandIn> exits) {
+  std::ranges::sort(exits, {}, &Tick::StandIn::digest);
+  for (const auto& [where, counter] : counters_) {
+    const int hop = where.first;
+    const auto leads_to = [&](int point) {
+      return hop < point && hop >= point - 2 && chain_[point - 1].kind == Hop::kFunction;
+    };
+    if (std::ranges::none_of(chain_[link].from, leads_to)) continue;
+    counter.for_each_astray([&](uint64_t digest) {
+      for (const Tick::StandIn& each : std::ranges::equal_range(exits, digest, {}, &Tick::StandIn::digest)) {
+        // Until that hop has read the packet's exit, what it holds is the packet itself.
+        if (source_of(fates.climb(each.exit)).point <= hop)
+          fates.worsen(each.exit, {Fate::kCopies, static_cast<uint8_t>(link)});
+      }
+    });
+  }
 }
 
 void Core::State::share_exits(Where where, const Counter& counter) {

@@ -76,9 +76,11 @@ class Core::State {
   void sift(Nanos through, size_t least);
   void step(Output& out);
   void admit(const Gap& gap, Tick& tick);
+  void give_counts(std::span<const std::pair<Gap, Half>> counts);
   void gather();
   void count(Where where, Counter& counter, Tick& tick);
   void mark_replays(std::span<Stranger> strangers) const;
+  void doubt_stand_ins(int link, std::vector<Tick::StandIn> exits);
   void share_exits(Where where, const Counter& counter);
   void warn_function_below(int link, Counter& counter);
   void trace_strangers(Output& out);

@@ -183,6 +183,14 @@ std::optional<Finding> Teller::describe(const Half& half, const Half* other, con
 
 // One deed may as well have left it and any other half that fits.
 void Teller::add_rivals(Finding& finding, const Half& half) const {
+  // If only other hops have spent its gap's count, the tap may have lost this packet, and not one of theirs.
+  const uint32_t sharing = half.near_gap && excuses_.can_pay(half) ? matching_.hops_sharing(half) : 0;
+  for (int hop = 0; hop < std::ssize(chain_); ++hop) {
+    if ((sharing >> hop & 1) == 0 || (half.extra ? chain_[hop].rules.may_send : chain_[hop].rules.may_drop))
+      continue;
+    for (const Kind kind : {half.extra ? Kind::kInject : Kind::kDrop, Kind::kModify})
+      add_other(finding, kind, hop, hop);
+  }
   matching_.for_rivals(half, [&](const Half& rival) {
     const auto [hop, last_hop] = std::minmax(half.hop, rival.hop);
     add_other(finding, kind_of(half, rival), hop, last_hop);
@@ -274,6 +282,12 @@ bool Teller::tell(Number first, Number second, Sitting& sitting) {
     const bool is_counted = other != nullptr && !both_untold && !other->near_gap;
     const bool counts = !is_counted && (proven > 0 || (spare > 0 && may_inherit(first)));
     spare -= counts ? 1 : 0;
+    // The mirror's link may have no half, if a gap hid it.
+    if (const Number led = other == nullptr ? matching_.find_led_to_mirror(half) : Matching::kNone;
+        led != Matching::kNone) {
+      matching_[led].mirrored |= 1U << half.hop;
+      half.is_echo = true;
+    }
     const bool is_echo = half.is_echo || (both_untold && other->is_echo);
     half.is_echo = is_echo;
     if (both_untold) other->is_echo = is_echo;

@@ -334,6 +334,58 @@ TEST_F(Excuses, N2302_N2306_ADeedCountsOnceWithTwoMirrorsAndOnALinkWithOtherSend
   EXPECT_THAT(out.findings, ElementsAre(is_told(Kind::kDrop, 3), is_told(Kind::kModify, 3)));
 }
 
+TEST_F(Excuses, N2605_APacketThatIsLedToAMirrorCountsOnceThoughTheLinksEndIsBlind) {
+  core = Core({{}, {Hop::kFunction}, {Hop::kMirror}, {.from = {2}}}, 0);
+  core.add({{4}, Gap::kUnlogged, kTick, 9 * kSecond});
+  see({0, 3}, packet(1, kSecond));
+  see({3}, packet(1, 2 * kSecond));  // A replay is another deed.
+  seconds = {{4}};
+  finish();
+  EXPECT_THAT(out.findings,
+              testing::UnorderedElementsAre(is_told(Kind::kDrop, 0), is_told(Kind::kInject, 2)));
+  EXPECT_THAT(out.findings,
+              Contains(Field(&Finding::others, testing::Contains(Finding::Other{Kind::kReroute, 0, 3}))));
+  EXPECT_EQ(out.sequels.size(), 1);
+}
+
+TEST_F(Excuses, U8_LegsShareEachLapsesCount) {
+  Chain shape = plain_chain(std::vector<Rules>(2));
+  shape[1].legs = {3};
+  shape[3].legs = {1};
+  shape[2].from = {0};
+  shape[4].from = {2, 4};
+  seconds = {{4}, {5}};
+  for (const size_t lapses : {1, 2}) {
+    core = Core(shape, 0);
+    out = {};
+    for (size_t lapse = 0; lapse < lapses; ++lapse) {
+      for (const uint8_t point : {1, 3}) core.add({{point}, Gap::kRefused, kSecond, kSecond, 1});
+    }
+    for (const uint32_t route : {1, 4}) add({0}, {{route, route, 0, route}, kSecond, kSecond, route});
+    for (const Source source : seconds) core.reach(source, 2 * kSecond);
+    reach(2 * kSecond);
+    core = std::move(*Core::load(shape, core.now(), core.save()));
+    finish();
+    ASSERT_EQ(out.findings.size(), 2 - lapses);
+    for (const Finding& found : out.findings)
+      EXPECT_THAT(found.others, testing::Contains(Finding::Other{Kind::kDrop, 2 - found.hop, 2 - found.hop}));
+  }
+}
+
+TEST_F(Excuses, U4_APacketIsNotVouchedForIfItsTwinWentToABlindInstance) {
+  for (const uint64_t other : {1, 2}) {
+    branch(chain, {1, 2});
+    out = {};
+    for (const uint8_t point : {1, 2}) core.add({{point, 1}, Gap::kUnlogged, kTick, 9 * kSecond});
+    send(1, kSecond, 3);
+    see({0}, packet(other, 2 * kSecond));
+    see({3}, packet(1, 2 * kSecond));
+    finish();
+    EXPECT_EQ(out.doubts.size(), other == 1 ? 2 : 1);
+    EXPECT_THAT(out.findings, IsEmpty());
+  }
+}
+
 TEST_F(Excuses, N2301_AQueueMarksOnlyThePacketsOfItsOwnLink) {
   Chain shape = chain;
   shape[0] = {.rules = {.envelope = ~uint64_t{3}, .may_mark = 3}, .unmarked = {{0, 1}}};

@@ -533,9 +533,11 @@ void Recovery::sight(Source& source, Result result) {
       if (!traces[index].delivered()) source.given.remember(run.details[index], whole.hi);
     }
   }
-  if (!steering_ || source.id.point % 2 == 1) return;
-  for (size_t index = 0; index < traces.size(); ++index)
-    sightings[index].route = route_of(*steering_, source.id.point, traces[index].envelope);
+  if (!steering_) return;
+  const auto stage_at = [&](uint8_t point) {
+    return std::ranges::lower_bound(sources_, decide::Source{point}, {}, &Source::id)->function + 1;
+  };
+  steer(*steering_, source.id.point, stage_at, sightings);
 }
 
 void Recovery::name_for_core(const Source& source, Bounds bounds) {

@@ -100,6 +100,29 @@ uint32_t route_of(const tap::Steering& steering, size_t point, Envelope packet) 
   return route;
 }
 
+void steer(const tap::Steering& steering, uint8_t point, const std::function<int(uint8_t)>& stage_at,
+           std::span<decide::Sighting> packets) {
+  // A packet that no point would have sent may be from before the selectors changed.
+  const auto not_from = [&](Envelope packet) {
+    uint32_t senders = 0;
+    for (uint8_t from = 0; from < point; from += 2) {
+      if (steering.step_at(stage_at(from), steering.marks_in(packet)) == step_of(from))
+        senders |= (route_of(steering, from, packet) >> (point - 1 - from) & 1) << from;
+    }
+    return senders == 0 ? 0 : ~senders & 0x5555'5555 & ((1U << point) - 1);
+  };
+  std::array<std::optional<uint32_t>, size_t{2} * kBackMark> by_marks;
+  for (decide::Sighting& packet : packets) {
+    if (point % 2 == 0) {
+      packet.route = route_of(steering, point, packet.envelope);
+      continue;
+    }
+    std::optional<uint32_t>& known = by_marks[steering.marks_in(packet.envelope)];
+    if (!known) known = not_from(packet.envelope);
+    packet.not_from = *known;
+  }
+}
+
 std::vector<SourceTap> sources_of(const pb::Chain& chain) {
   const std::vector<Leg> legs = legs_of(chain);
   std::vector<SourceTap> sources;

@@ -103,6 +103,18 @@ TEST(WayBack, H206_ItsDeadTaggerExcusesNoInjectionOnTheWayForward) {
   EXPECT_EQ(findings_without(0, {Kind::kInject, 1}), std::vector<std::string>(5, "inject tagger>fw"));
 }
 
+TEST(Selectors, N2606_ADeadWitnessExcusesNoInjectionOfWhatMustCrossTheNextFunction) {
+  NetworkRig rig(1, {{"tagger"}, {"fw"}, {.name = "ids", .select = {"udp"}}, {"exit"}});
+  rig.run_traffic(5 * kSecond);
+  rig.tap(1, 0).kill();
+  rig.run_traffic(2 * kSecond);
+  rig.tamper({Kind::kInject, 3});
+  rig.run_traffic(6 * kSecond);
+  const NetworkRig::Report report = rig.finish();
+  EXPECT_THAT(report.wrongs, testing::IsEmpty());
+  EXPECT_THAT(report.findings, ElementsAre("inject ids>exit"));
+}
+
 TEST(WayBack, H214_OnlyWhatARoutedFunctionSelectsCrossesItsRouter) {
   EXPECT_THAT(findings({{.name = "tagger", .ways = NetworkRig::Stage::kTogether},
                         {"fw"},

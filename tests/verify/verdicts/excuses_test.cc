@@ -121,7 +121,7 @@ TEST(Excuses, Open_U17_ARoutedLinkMaySetAnotherDscp) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chain.findings(), testing::IsEmpty()), "modify");
 }
 
-TEST(Excuses, Open_U8_AWitnessesCountIsSpentOnceInAllItsLegs) {
+TEST(Excuses, U8_AWitnessesCountIsSpentOnceInAllItsLegs) {
   PlayedChain chain(1, {},
                     [](pb::Chain& settings) { settings.mutable_functions(1)->add_allow("drop udp port 7"); });
   uint32_t sent = 0;
@@ -133,8 +133,7 @@ TEST(Excuses, Open_U8_AWitnessesCountIsSpentOnceInAllItsLegs) {
   for (const uint16_t port : {7, 8}) chain.send(PlayedChain::packet(kForged, port));
   chain.world.run_for(5 * kMillisecond);
   chain.tap(2).program<SimTap>()->overflow(tap::Side::kIn);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop firewall>ids", 1))),
-                          "Actual: {}");
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop firewall>ids", 1)));
 }
 
 TEST(Excuses, Open_N1684_ABlockCountsNoMoreSendsThanPackets) {

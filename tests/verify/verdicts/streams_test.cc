@@ -198,12 +198,11 @@ TEST(Streams, ALapseOfOnePacketExcusesNoMoreThanOne) {
   EXPECT_GE(stream.told(kMillisecond, 50 * kSecond), 299);
 }
 
-TEST(Streams, Open_N1890_ALapseOfOnePacketExcusesNoMoreThanOneOfADenseStream) {
+TEST(Streams, N1890_ALapseOfOnePacketExcusesNoMoreThanOneOfADenseStream) {
   Stream stream;
   stream.tamper(2, 3 * kSecond, 1, 1, stream.shed(), false);
   stream.tamper(2, 10 * kSecond, 300, 2, stream.drop());
-  const uint64_t told = stream.told(200 * kMicrosecond, 20 * kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(told, 299), "told");
+  EXPECT_GE(stream.told(200 * kMicrosecond, 20 * kSecond), 299);
 }
 
 TEST(Streams, ABlockedRetryThatIsLedRoundTheFirewallIsToldLongAfterAnyTrouble) {
