@@ -123,11 +123,16 @@ class Auditor {
   }
 
   auto all_blocks() const { return std::views::iota(size_t{0}, verdicts_.size()); }
-  bool may_have_been_blind(Nanos time) const { return time <= history_.last_blindness + kLongestWait; }
+  bool may_have_been_blind(Nanos time) const {
+    return time <= history_.last_blindness_at(0, SIZE_MAX) + kLongestWait;
+  }
+  bool may_have_been_blind(const Act& beside, Nanos time) const {
+    return time <= history_.last_blindness_at(beside.from, beside.to) + kLongestWait;
+  }
 
   // Whether an extra packet may be one that was sent while a tap was blind.
   bool may_be_from_blindness(const Act& injection) const {
-    Nanos sent_on = history_.last_blindness;
+    Nanos sent_on = history_.last_blindness_at(injection.from, injection.to);
     for (const auto& [place, from, to] : history_.pauses) {
       if (place <= injection.to && from <= std::min(sent_on + kLongestWait, injection.time + kVerifierSlack))
         sent_on = std::max(sent_on, to);
@@ -173,12 +178,12 @@ class Auditor {
     // which only a copy can hide.
     const bool only_extra = injected || (act.kind != Kind::kDrop && copies_.of(act.packet).packets > 1);
     const bool blind =
-        (only_extra && may_be_from_blindness(act)) || (!injected && may_have_been_blind(began));
+        (only_extra && may_be_from_blindness(act)) || (!injected && may_have_been_blind(act, began));
     if ((blind && blindness_is_told(act)) || stream_met_trouble(act, only_extra)) return true;
     if (!injected)
       return history_.packets[act.packet].lost_by_tap || history_.packets[act.packet].unlogged ||
              spend_allowance(act);
-    return (may_have_been_blind(began) || act.unlogged || spend_allowance(act)) && count_as_stray(act);
+    return (may_have_been_blind(act, began) || act.unlogged || spend_allowance(act)) && count_as_stray(act);
   }
 
   bool blindness_is_told(const Act& act) const {
@@ -196,7 +201,8 @@ class Auditor {
     const auto met_trouble = [&](size_t copy) {
       const History::Packet& packet = history_.packets[copy];
       act.time = packet.last_seen;
-      if (!as_extra) return spend_allowance(act) || (may_have_been_blind(act.time) && blindness_is_told(act));
+      if (!as_extra)
+        return spend_allowance(act) || (may_have_been_blind(act, act.time) && blindness_is_told(act));
       return packet.unlogged || (copy != act.packet && follows_unlogged(act)) ||
              (may_be_from_blindness(act) && blindness_is_told(act));
     };

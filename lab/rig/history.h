@@ -67,6 +67,16 @@ struct History {
 
   // No tap was blind after this. Nothing bounds how far back it was, since a verifier may have to read again.
   Nanos last_blindness = kLongAgo;
+  std::map<size_t, Nanos> blind_until;  // But for the taps at these places.
+
+  // Of the taps at these places and between them.
+  Nanos last_blindness_at(size_t from, size_t to) const {
+    Nanos last = last_blindness;
+    for (const auto& [place, until] : blind_until) {
+      if (place >= from && place <= to) last = std::max(last, until);
+    }
+    return last;
+  }
 
   // A packet from a blind time may wait in a paused tap, and turn up behind it afterwards.
   struct Pause {

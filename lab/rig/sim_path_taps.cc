@@ -21,7 +21,8 @@ History SimPath::history() const {
   History history = history_;
   for (const Place& place : taps_) {
     SimTap* program = place.process->program<SimTap>();
-    if (program == nullptr || program->tap().stats().evictions > 0) history.last_blindness = kForever / 2;
+    if (program == nullptr || program->tap().stats().evictions > 0)
+      history.blind_until[&place - taps_.data()] = kForever / 2;
   }
   return history;
 }
@@ -30,7 +31,7 @@ void SimPath::on_start(const sim::Process& process) {
   const auto place = std::ranges::find(taps_, &process, &Place::process);
   if (place == taps_.end()) return;
   place->inside.clear();
-  note_new_log();
+  history_.blind_until[place - taps_.begin()] = now();
 }
 
 void SimPath::note_pause(const sim::Process& process, Nanos time) {

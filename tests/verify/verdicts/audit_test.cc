@@ -290,6 +290,14 @@ TEST_F(DroppedTwin, IsExcusedByBlindnessOnlyIfATapWasBlind) {
   EXPECT_THAT(wrong(), IsEmpty());
 }
 
+TEST_F(DroppedTwin, N1950_IsExcusedOnlyByATapOfItsOwnHop) {
+  excuse_both(Reason::kTapBlind);
+  history_.blind_until = {{history_.acts[0].to + 1, kLater}};
+  EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));
+  history_.blind_until = {{history_.acts[0].to, kLater}};
+  EXPECT_THAT(wrong(), IsEmpty());
+}
+
 TEST_F(DroppedTwin, IfModifiedInsteadIsExcusedByAPauseAfterBlindnessOnlyWhileItHasACopy) {
   excuse_both(Reason::kTapBlind);
   history_.acts[0].kind = Kind::kModify;
