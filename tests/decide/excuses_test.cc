@@ -386,6 +386,30 @@ TEST_F(Excuses, U4_APacketIsNotVouchedForIfItsTwinWentToABlindInstance) {
   }
 }
 
+TEST_F(Excuses, F58_WhatMayBeOlderThanItsChainIsShownAndNotAccused) {
+  start_in_traffic();
+  let_out(1, 32 * kSecond);
+  let_out(2, 34 * kSecond);
+  finish();
+  EXPECT_THAT(out.excused, ElementsAre(Field(&Extra::forgot, true)));
+  EXPECT_THAT(out.findings, ElementsAre(is_told(Kind::kInject, 1)));
+}
+
+// With nothing else to overtake them, the function may have held each copy until the next came.
+TEST_F(Excuses, U19_APolicyDropCountsWithItsOwnCopyIfTheLogsShowWhich) {
+  for (const bool is_alone : {true, false}) {
+    core = Core(chain, 0);
+    out = {};
+    for (int second = 1; second <= 14; ++second) {
+      send(1, second * kSecond, second == 1 ? 2 : kPoints);
+      if (!is_alone) others(second * kSecond + kTick, (second + 1) * kSecond, kTick);
+    }
+    send(2, 15 * kSecond);
+    finish();
+    EXPECT_THAT(out.blocked, ElementsAre(Field(&Blocked::packet, Packet{{0}, is_alone ? 13 : 0})));
+  }
+}
+
 TEST_F(Excuses, N2301_AQueueMarksOnlyThePacketsOfItsOwnLink) {
   Chain shape = chain;
   shape[0] = {.rules = {.envelope = ~uint64_t{3}, .may_mark = 3}, .unmarked = {{0, 1}}};

@@ -35,7 +35,7 @@ BUGS = [
     ("an exit in a shadow is not recalled", "counter.cc",
      "recall(copies, copies.entries[i].hi, tick.now);", ";"),
     ("entries in a gap take exits", "counter.cc",
-     "copies->entries[must].lo <= hidden", "false"),
+     "try_to_hide(*copies, gaps)", "false"),
     ("an overtaker is dated by its exit", "counter.cc",
      "), copies.born, exit.hi, true);", "), exit.lo, exit.hi, true);"),
     ("a limit counts from lo", "counter.cc", "), copies.born, exit.hi, true);", "), copies.born, exit.lo, true);"),

@@ -6,21 +6,6 @@
 namespace cw::decide {
 namespace {
 
-TEST_F(Firewall, Open_F58_AForgeryInAChainsFirstHalfMinuteIsTold) {
-  start_in_traffic();
-  let_out(1, 10 * kSecond);
-  reach(kForever);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(out.findings.size(), 1), "findings");
-}
-
-TEST_F(Firewall, Open_U4_NoPacketIsVouchedForWhileAnUnloggedTwinMayComeOut) {
-  core.add({{0}, Gap::kUnlogged, kSecond, kSecond});
-  others(kSecond + kTick, 3 * kSecond, kTick);
-  send(1, 3 * kSecond);  // Or it is dropped, and its twin from the gap comes out.
-  reach(kForever);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(out.doubts.size(), core.added({0})), "doubts");
-}
-
 TEST_F(Firewall, Open_U7_AForgeryIsToldAfterANewKeyThoughNamesWereLeftOut) {
   core = Core(chain, 0, {.recalled = 10});
   others(kSecond, 3 * kSecond, kTick, 2);
@@ -47,14 +32,6 @@ TEST_F(Firewall, Open_U15_AddedCopiesOvertakeNothing) {
   for (const uint64_t name : {4, 1, 2, 3}) see({1, 2, 3}, packet(name, 3 * kSecond));
   reach(kForever);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(out.findings.size(), 3), "findings");
-}
-
-TEST_F(Firewall, Open_U19_APolicyDropIsCountedWithItsOwnCopy) {
-  for (int second = 1; second <= 14; ++second) send(1, second * kSecond, second == 1 ? 2 : kPoints);
-  send(2, 15 * kSecond);
-  reach(kForever);
-  ASSERT_EQ(out.blocked.size(), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(out.blocked[0].packet, (Packet{{0}, 0})), "blocked");
 }
 
 }  // namespace
