@@ -1,6 +1,6 @@
 # F58: A function that may drop can inject with no finding for a kernel chain's first 33 s.
 
-Status: open
+Status: not a bug
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs. The figures are from its runs.
@@ -22,6 +22,9 @@ It now gets [33 s of doubt](../a-chains-first-seconds.md). The test is `Firewall
 
 **Reopened.** This entry was "a new key, or a new chain in the kernel, while a function paused gave false `inject`", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A function that may drop can inject with no finding for a kernel chain's first 33 s. The price of its fix.
 
-**Why it may be a limit.** A function may hold a packet for 30 s, and nobody logged what entered before the chain began. So an honest history has the same logs. Each such packet is now shown as `late_or_injected`, and its block is not clean (H109). Harm to a packet that it holds is told (H803). No second model has checked this.
+**Why it may be a limit.** A function may hold a packet for 30 s, and nobody logged what entered before the chain began. So an honest history has the same logs. Each such packet is now shown as `late_or_injected`, and its block is not clean (H109). Harm to a packet that it holds is told (H803).
 
-**Test of what is open.** `Firewall.Open_F58_*`.
+**Second check,** by a model that did not write that. It holds. A function that took the packet just before the chain's first log, and let it go within the 33 s that the manual allows, leaves the same sightings at every point. Promise 4 forbids a finding on those logs.
+Overtakers prove nothing either, since such a function may let a blocked packet go after any number of them. The answer is already "unknown", and only for extra packets.
+
+**Test.** `Excuses.F58_*` has both sides of the 33 s.

@@ -18,3 +18,5 @@ A reviewer (a model) found that the first fix left `policy_sends`. It also left 
 Nothing more was tried.
 
 **Test of what is open.** `Excuses.Open_N1684_*`.
+
+**Why it may be no bug,** by a second developer (a model). `packets` counts what the tagger sent, and `policy_sends` what a function made in that time. Neither is part of the other, no document bounds one by the other, and the test's nine sends are the true number. No other model has checked this.

@@ -1,6 +1,6 @@
 # N1890: a lapse of one packet excuses 2 ms of a stream of copies
 
-Status: open
+Status: fixed
 Class: CAUTIOUS
 
 **Found by.** A developer (a model), who traced why `Streams.ALapseOfOnePacketExcusesNoMoreThanOne` told 298 of 300 drops once holds were 0.4 ms.
@@ -18,7 +18,9 @@ The holds only moved a second copy into that window. With the usual holds, that 
 **Why it is cautious.** In the two dense rows every block of the stream is `unverifiable` with unknown contents, so no dropped copy is vouched for, and no finding is false.
 The manual states the exception. But the counts prove all the drops but one, so this is no limit.
 
-**A way to mend it.** Let a class skip only as many entries as the gaps that it has met have counted. A skip must be given back when an exit within the gap then finds no entry, or an honest hop is accused.
-The count must be saved with the class, and `Counter::expire` must draw on it too.
+**Fix.** The packets that a hop's gaps have counted are numbered. A class takes one number for each entry that it lets leave unlogged, in `Counter::pay` and `Counter::expire` alike, and gives it back when an exit then finds no entry.
+A running total for each class would have needed a hook at its birth, which single packets do not have. Each class may still use the whole count, as promise 4 allows for copies.
 
-**Test.** `Streams.Open_N1890_ALapseOfOnePacketExcusesNoMoreThanOneOfADenseStream`.
+**Cost.** Up to eight saved counts for a hop.
+
+**Test.** `Streams.N1890_*`, which failed before. In 72,000 fresh `Histories` none had a false finding.

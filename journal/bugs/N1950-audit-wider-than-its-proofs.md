@@ -1,6 +1,6 @@
 # N1950: The simulator's audit lets any tap's blindness excuse a deed on any hop.
 
-Status: open
+Status: fixed
 Class: TEST
 
 **Found by.** A reviewer (a model) of 8e2ad8fc, who planted each error in the fixtures of `audit_test.cc`. The audit of b074d3e6 passed all three.
@@ -13,6 +13,5 @@ Class: TEST
 
 None lets a harmed block pass as vouched for. No seed is known to lean on them.
 
-**Test.** None can be expected to fail: it is a gap in checking.
-
-**Partly fixed.** The three planted errors now fail the audit (`AuditedKeepalive.N1950_*`, and two of the `N1801_*` tests). What is left is that any tap's blindness excuses a deed on any hop, since the history does not say whose it was.
+**Fix.** The three planted errors fail the audit (`AuditedKeepalive.N1950_*`, and two of the `N1801_*` tests). The history now also says which tap restarted or overran, and that excuses only deeds on a hop beside that tap
+(`DroppedTwin.N1950_*`, which needs the new field, and so was not run without it). A change of settings still counts as every tap's blindness, which is part of [U46](U46-checkers-keep-excuses-wider-than.md).

@@ -1,6 +1,6 @@
 # N2000: For up to 3 s after a restarted witness's excuse has ended, replays of what the link below passed in that excuse are doubted, but get no finding.
 
-Status: open
+Status: not a bug
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 2904ccd1.
@@ -14,8 +14,11 @@ It showed in 3 runs of 3. With no restart, all 200 were told (1 run).
 after proven overtakers, of which a shadow has none. After the shadow, a copy has `was_recalled` and no class, so `Counter::leave` reaches its last branch, which only notes `last_recalled_`.
 The number of exits then exceeds the logged entries, so it is at least an excused stranger. By the code, every gap with a shadow does this, at links and at functions without `may_drop`: also a chain's start, and a new permission.
 
-**Test.** `tests/finds/history/link_replays_after_restart_read_clean.py`, which is expected to fail.
-
 **Partly fixed.** [No exit vanishes](../no-exit-vanishes.md): these replays now leave an `identical_copies` stray, and the block of their time is not clean (`Excuses.N1830_*`, and one run of the script).
 
 **What is left.** They get no finding. Promise 4 lets copies be excused without a bound, so that may be no bug. But hindsight could prove more: once three packets of the shadow have passed their limit with no second exit, they did overtake all that was unlogged. That was not tried.
+
+**Second check,** by a model that did not write that. The product keeps the promise. The same packets, at the same times, are those of a link that let 200 unlogged packets out within 3 s of a dead tap's return, and their logged twins within their own 3 s.
+Promise 4 gives a dead tap just that time, with no bound, and excuses even a forgery in it. So the link gains nothing that it did not have. Each replay leaves a stray of unknown contents, which raises `coverage_lost`.
+The window closes 400 ms after any three later packets, so it needs a link that falls silent within the excuse. Hindsight of the kind proposed was built for [U9](U9-exact-small-logs-no-honest.md), and accused falsely.
+The tester's script demanded findings, and is gone.

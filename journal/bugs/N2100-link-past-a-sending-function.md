@@ -11,3 +11,7 @@ With `reject`, the same holds for ICMP and resets. Taking them all as plain accu
 **A way to mend it.** The lower tap could log both envelopes, and the core choose by the packet's entry. That needs room in the log: sharing the keyed bits would leave odds far worse than 2^-32. It was not tried.
 
 **Test.** `Answers.Open_N2100_*`.
+
+**A way that needs no room,** by a second developer (a model), not built. A link has few different headers. So the lower tap can log the plain envelope, and give each run a short table from plain keyed bits to routed ones, as it gives aliases.
+The routed function's witness logs the routed envelope, and all other senders the plain one. The core tries an exit's second envelope only if no class has its first. Both keep all their bits.
+It needs `is_routed_for` to say which packets are in doubt, a field in the run and in `decide::Sighting`, and the table under the former key too.

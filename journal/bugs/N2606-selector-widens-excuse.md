@@ -1,6 +1,6 @@
 # N2606: A dead witness excuses injections after the next function, if that has a selector, though both taps of that link are healthy.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of d532ee2e, first in a recorded run under faults.
@@ -10,4 +10,7 @@ Such packets must come out of `ids`, whose witness saw none of them. None gets a
 
 **Cause.** By reading: the hop before the exit has a lane from `fw` and one from `ids`. `Counter::shadow_over` takes the shadow of any lane, and does not ask whether the extra packet's marks let it take that lane.
 
-**Test.** `tests/finds/history/selector_widens_excuse.py`.
+**Fix.** Each packet that leaves a link carries the points whose selectors, or whose direction, would not have sent it there (`Sighting::not_from`). Their shadows do not cover it.
+A packet that no point would have sent keeps every excuse, since it may be from before the selectors changed.
+
+**Test.** `Selectors.N2606_*`. It was not run without the fix, but the tester's script was.

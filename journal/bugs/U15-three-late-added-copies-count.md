@@ -12,3 +12,6 @@ Three late or added copies count as overtaking, so what an honest queue then hol
 **Why it is hard.** When the third added copy has come out, the logs are those of three packets that overtook the queue. They differ only when the originals follow, up to 3 s later, and a drop must be told before then. The hop has tampered in either case, so the fault is in the count. Late copies of packets that are known to be lost no longer overtake. Nothing more was tried.
 
 **Test of what is open.** `Firewall.Open_U15_*`.
+
+**Why it may be no bug,** by a second developer (a model). A link that passes 1, 2 and 3, holds 4 for 2 s and then replays the three puts the very same bytes on the wire at the same times. There the `drop` is right by the stated limit, and promise 4 wants it "whatever the motive".
+Nothing distinguishes a copy from its original, so these are one history. No other model has checked this.

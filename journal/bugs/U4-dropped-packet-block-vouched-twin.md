@@ -1,6 +1,6 @@
-# U4: A dropped packet's block is vouched for if its twin passed a blind instance, came just after a gap's shadow, or is older than the chain.
+# U4: A dropped packet's block is vouched for if its twin passed a blind instance.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A model that listed what the documents and tests of 27175e74 admit. What follows is from its list, and is not our own run.
@@ -9,6 +9,20 @@ A dropped packet's block is vouched for if its twin passed a blind instance, cam
 
 **How to see it.** no test that fails
 
-**Why it may be no bug.** In each case identical bytes passed every point in time, and promise 3 lets a drop and a replay cancel within a stated window. The cautious answer would make every block unknown for 3 s after each gap and each chain's start. It was not tried, and no second model has checked this.
+**The argument that it is no bug.** In each case identical bytes passed every point in time, and promise 3 lets a drop and a replay cancel within a stated window.
 
-**Test of what is open.** `Firewall.Open_U4_*`.
+**Second check,** by a model that did not write that. It holds for two cases, and not for the third.
+
+- A twin that is older than the chain is in no log and no block. Its exit is a replay in all that can be observed.
+- A twin that comes out 400 ms after 16 later packets is itself past its limit. Its own block is excused, and its exit is a replay of a dropped packet.
+- A twin that passed a blind instance is honest, and the tagger logged it. So the harm may belong to either of two known blocks, and promise 3 wants neither vouched for.
+  Twins that were inside the link above together were doubted there already. A retry that was sent later was not.
+
+**Fix.** When a packet leaves a link in another source's shadow, the core asks whether the function or link above has lost sight of a packet with its digest. If so, it is `identical_copies`.
+Twins that no log shows to be twins, behind a blind tagger or NAT, still cancel. To doubt those would blind every healthy sibling (H209).
+
+**What failed.** At first a packet was taken for its own twin while the hop above had yet to read its exit, which doubted 5% of a healthy instance's packets.
+
+**Cost.** While an instance is blind, one more pass over the packets inside two hops in each tick.
+
+**Test.** `Excuses.U4_*`.

@@ -13,6 +13,18 @@ Of exact small logs that no honest history fits, 1.9% get no finding from the co
 `Oracle.*` now demands a finding wherever a limit was passed by more than a tick.
 
 **What is left.** That check failed in 2 of 30,000 fresh logs, 17723693 and 17725715, both with `may_send`, which it now passes over. Such a function's exits prove no order, since each may be its own.
-But if no second copy follows, they either overtook or were dropped, so no honest history fits. The core does not look back like that. Nothing was tried.
+But if no second copy follows, they either overtook or were dropped, so no honest history fits. The core does not look back like that.
 
 **Test.** `Firewall.Open_U9_*`.
+
+**An attempt that failed.** A developer (a model) built that hindsight, in about 160 lines. A hop kept each tick's three newest exits while an older packet was inside, and struck out any whose name entered or left again.
+A packet that came out 400 ms after three of them waited until those were 3 s old, and was then a `drop`. The test below passed, across a save too. But:
+
+| Run | Result |
+|---|---|
+| 200,000 fresh logs of `Oracle`, from 31000000 | 10 still had no finding, and the two above neither: their overtakers have copies. One had too many. |
+| 36,000 fresh `Histories`, from 41000000 | 3 findings without a deed, and 8 with more findings than deeds. Without it, none. |
+
+The false ones were not traced. Likely an entry had left unlogged and the function's own copy was taken for it, or the generator does not hold such a function to the limit. It was undone: a function can escape it by repeating the overtakers, so it gains little.
+
+That run also showed a silent log with no `may_send`, 31020749. Only a class's first exit counts as an overtaker, and there the third is a second copy.
