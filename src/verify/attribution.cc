@@ -308,11 +308,12 @@ Block* Attribution::home_of(const LooseFinding& loose) {
   // It has no copies, and may be the harmed form of its connection's packet in another block. A `modify`
   // alone under `or` says only that its hop has lately lost a packet, and a gap long ago adds none.
   const std::vector<Alternative>& others = loose.finding.others;
-  if (loose.lone && others.size() > 1 && std::ranges::count(others, Kind::kModify, &Alternative::kind) > 0)
-    return nullptr;
+  const bool may_be_altered = std::ranges::count(others, Kind::kModify, &Alternative::kind) > 0;
+  if (loose.lone && others.size() > 1 && may_be_altered) return nullptr;
   Block* block = assembler_.block_during(loose.seen.lo, loose.seen.hi, loose.seen.connection);
   const bool is_older = loose.from < loose.seen.lo - tap::kMaxRunTime;
-  return block != nullptr && is_older && loose.from < block->origin.start ? nullptr : block;
+  return block != nullptr && (is_older || may_be_altered) && loose.from < block->origin.start ? nullptr
+                                                                                              : block;
 }
 
 bool Attribution::try_to_place(LooseFinding& loose, const decide::Core& core) {
