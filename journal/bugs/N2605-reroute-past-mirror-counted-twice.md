@@ -12,4 +12,4 @@ The findings count 40 packets: a `drop` at `tagger>fw` and an `inject` at `fw>id
 
 **Fix.** An extra packet at a mirror is also a sequel if its bytes are missing further up, once for each missing packet. The finding is the `drop`, with `reroute` under `or`, since no tap saw whether the packet went on.
 
-**Test.** `Excuses.N2605_*`, which failed without the fix.
+**Test.** `Excuses.N2605_*`, which failed without the fix. The tester's script now passes on the real programs, with and without its trigger (one run each).

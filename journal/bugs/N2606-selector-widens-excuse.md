@@ -13,4 +13,4 @@ Such packets must come out of `ids`, whose witness saw none of them. None gets a
 **Fix.** Each packet that leaves a link carries the points whose selectors, or whose direction, would not have sent it there (`Sighting::not_from`). Their shadows do not cover it.
 A packet that no point would have sent keeps every excuse, since it may be from before the selectors changed.
 
-**Test.** `Selectors.N2606_*`. It was not run without the fix, but the tester's script was.
+**Test.** `Selectors.N2606_*`. It was not run without the fix, but the tester's script was. The tester's script now passes on the real programs, with and without its trigger (one run each).

@@ -201,11 +201,11 @@ void Core::State::give_counts(std::span<const std::pair<Gap, Half>> counts) {
       for (const int leg : chain_[function].legs) point = std::min(point, leg + (gap.source.point + 1) % 2);
     }
     const int mirror = chain_[half.hop].kind == Hop::kMirror ? half.hop : -1;
-    return std::array<int64_t, 9>{point,  gap.source.instance, gap.kind,   gap.cause, gap.from,
+    return std::array<int64_t, 8>{point,  gap.source.instance, gap.kind,   gap.from,
                                   gap.to, half.budget,         half.extra, mirror};
   };
   std::vector<Shared> all;
-  std::multimap<std::array<int64_t, 9>, size_t> by_lapse;
+  std::multimap<std::array<int64_t, 8>, size_t> by_lapse;
   for (const auto& [gap, half] : counts) {
     const std::pair member(gap.source.point, half.hop);
     auto [at, end] = by_lapse.equal_range(lapse_of(gap, half));

@@ -109,6 +109,8 @@ TEST(Selectors, N2606_ADeadWitnessExcusesNoInjectionOfWhatMustCrossTheNextFuncti
   rig.tap(1, 0).kill();
   rig.run_traffic(2 * kSecond);
   rig.tamper({Kind::kInject, 3});
+  rig.run_traffic(2 * kSecond);
+  rig.tap(1, 0).start();
   rig.run_traffic(6 * kSecond);
   const NetworkRig::Report report = rig.finish();
   EXPECT_THAT(report.wrongs, testing::IsEmpty());
