@@ -18,3 +18,5 @@ of unknown contents without cause.
 **Test.** `verify_tests`, and `OneHistory.N1221_*`.
 
 **Reopened.** This entry was "Among identical packets, tampering that meets a second event is rarely told twice or wrongly, or otherwise after a change of verifier", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: Two small histories still fail the reference, each with a deed that has no finding of its own. The journal blames the reference, which was left. Nothing harmed is vouched for.
+
+**Since.** Both still fail: `CW_HISTORY=1.5.1.5.125.332 build/verify_tests --gtest_filter=OneHistory.OnRequest`, and `5.2.0.0.141.173`.

@@ -30,3 +30,5 @@ group, and their block reads `identical_copies`, though the witness has been bac
 **Test.** `LongPauses.K57_ACopyThatATapLostSpoilsNoBlockLongAfterItIsBack`. Nothing shows the readers that were behind.
 
 **Cost.** None yet.
+
+**Since.** None of the 26,000 fresh seeds of [U13](U13-27-100-000-fresh-simulated.md) after N2500 had readers behind, or unknown contents without cause. Nor had 400 with small logs.

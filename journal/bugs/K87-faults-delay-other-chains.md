@@ -1,4 +1,4 @@
-# K87: Under overlapping faults a chain was once behind for 57 s, and that run was never repeated.
+# K87: Under overlapping faults a chain was once behind for 57 s, and that was never traced.
 
 Status: open
 Class: LATE
@@ -24,3 +24,5 @@ For `move` it was 2,854, but `move_chains` in the lab marks no chain as touched,
 **Cost.** None.
 
 **Reopened.** This entry was "chains that a fault did not touch can get their verdicts seconds late", with the status "not a bug". A model that reviewed 27175e74 found this left, in its own words and figures: Under overlapping faults a chain was once behind for 57 s, and that run was never repeated. Marked "not a bug".
+
+**Run again** on d532ee2e, once, on three cores of a busy machine: `faults --seed 31103 --seconds 70 --attach inline --overlap`. It had no violation, and `recovery_max_ms` was 8,464. That is not the first run's seed, which is not known.

@@ -1,4 +1,4 @@
-# U13: 27 of 100,000 fresh simulated seeds break a promise, and none has an entry or was traced to product or checker.
+# U13: About one fresh simulated seed in 20,000 breaks a promise, with a deed among copies beside a tap's lapse.
 
 Status: open
 Class: WRONG
@@ -10,3 +10,18 @@ Class: WRONG
 **How to see it.** `simulate --fresh --seeds 100000`; see the sweep
 
 **Since.** With the core of f04d657a, none of 6,600 fresh seeds broke a promise. At the old rate about two would have. The full 100,000 were not run.
+
+**A later sweep,** by a developer (a model).
+
+| Seeds | Code | Broken |
+|---|---|---|
+| 13,000 from 4471930000 | d532ee2e | 65 |
+| 14,000 from 5581930000 | with the fix of N2500 | 0 |
+| 5,000 from 6681930000, 1,000 from 8881930000 and 6,000 from 9981930000 | also with that of N2501, and the stricter audit of N1950 | 0 |
+
+Of the 65, 61 were [N2500](N2500-earlier-log-counted-again.md) and two [N2501](N2501-altered-retry-told-in-a-later-block.md), both the product's. Two are left. They were only read, and play on d532ee2e.
+
+- 4471933240: a drop and a modification among seven copies, beside an overflow, are counted as three deeds. That is likely the product's.
+- 4471942135: a replay beside an overflow gets no finding. Its block is `tap_overflow`, with one packet sent by policy. The replay likely passed the witness unlogged and was taken for the function's own, which the audit does not allow for.
+
+Neither has a harmed block vouched for. The full 100,000 take ten hours of one core, and were not run.
