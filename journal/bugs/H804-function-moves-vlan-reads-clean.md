@@ -1,6 +1,6 @@
-# H804: A bridging function with no permission can move some of a connection's frames into another VLAN, and they read clean.
+# H804: If a function moves a connection's first frames into another VLAN, those still read clean (N2703).
 
-Status: fixed
+Status: open
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
@@ -17,3 +17,5 @@ so this needs a decision. Cause: tags are only in the envelope, which is compare
 **Test.** `Unchecked.H804_*`, which fails without the fix, and `Around.H804_*`, which we did not run so. The script that first showed the bug passes, with and without `--control`.
 
 **Since.** A tester (a model) found [N2702](N2702-bridge-behind-router-moves-vlan-clean.md) and [N2710](N2710-function-changes-vlan-kind-clean.md), which are fixed. What is left is [N2703](N2703-first-frames-in-other-vlan-clean.md).
+
+**Left.** It was found as: "A bridging function with no permission can move some of a connection's frames into another VLAN, and they read clean." That case passes. The entry stays open for [N2703](N2703-first-frames-in-other-vlan-clean.md).

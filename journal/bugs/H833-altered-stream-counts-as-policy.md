@@ -1,6 +1,6 @@
-# H833: If a function with nat and normalize alters every segment of a connection whose handshake was not seen, most count as its policy sends and none is a modify.
+# H833: In capture files, a function with nat and normalize that alters every segment and shifts its numbers is told only as a few injections.
 
-Status: fixed
+Status: open
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
@@ -16,3 +16,5 @@ verify/recover/untie.cc makes each `kForgotten` the function's own packet. Fix: 
 **Cost.** After a function has been caught, an honest piece of a packet that was wrongly named may be told too.
 
 **Test.** `Lookalikes.H833_*`, which fails without the fix. The script that first showed the bug passes, with and without `--control`. `Unchecked.H824_H833_*` checks the count; we did not run that one without the fix.
+
+**Left.** It was found with most such segments counted as policy. A tester (a model) then also shifted sequence numbers and ids, and got 23 `inject` and no `modify`. We have not repeated that, and it has no test.

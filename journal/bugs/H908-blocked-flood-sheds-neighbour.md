@@ -1,6 +1,6 @@
-# H908: When one tenant's firewalls block a flood, the verifier sheds another, smaller tenant's chain, whose drops then go untold.
+# H908: When one tenant's firewalls block a flood, a smaller tenant's chain can still lose coverage for up to 20 s.
 
-Status: fixed
+Status: open
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 27175e74. All before the fix is from its report, and is not our own run.
@@ -23,3 +23,5 @@ A tap had the same mistake: it counted only what entered a function, so a functi
 The `VerifierShedding` tests fail on the old shedder. The others were not run without the fix.
 
 **Cost.** A second flood, of under half the first, is shed up to 5 s later. Together with the other fixes of floods, [`bench overload` got worse](../who-pays-for-a-flood.md#a-lasting-overload).
+
+**Left.** It was found with the neighbour's drops untold. They are told now, but the entry stays open for the coverage that the neighbour still loses.
