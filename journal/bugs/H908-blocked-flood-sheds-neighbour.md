@@ -1,7 +1,7 @@
 # H908: When one tenant's firewalls block a flood, a smaller tenant's chain can still lose coverage for up to 20 s.
 
 Status: open
-Class: CLEAN
+Class: CAUTIOUS
 
 **Found by.** A tester (a model), on the real programs of 27175e74. All before the fix is from its report, and is not our own run.
 

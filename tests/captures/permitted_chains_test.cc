@@ -11,7 +11,6 @@
 namespace cw::test {
 namespace {
 
-using lab::kIpAt;
 using lab::PacketSpec;
 using packet::kTcp;
 using packet::kTcpAck;

@@ -151,6 +151,7 @@ TEST(LongFeed, N2620_ItsNewestIncludeOneThatGrowsDuringTheSearch) {
   cluster.save(5, {tampered(2, 0, Kind::kModify)});
   for (uint64_t batch = 0; batch < 25; ++batch) {
     std::vector<Verdict> slight;
+    slight.reserve(100);
     for (uint64_t n = 0; n < 100; ++n) slight.push_back(own_incident(2, batch * 100 + n));
     cluster.save(Cluster::kWeb, slight);
   }

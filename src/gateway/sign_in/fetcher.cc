@@ -121,7 +121,7 @@ void Fetcher::run(const std::stop_token& stop) {
       loop_.post([exchange = std::move(under_way.extract(ended.easy_handle).mapped()),
                   code = ended.data.result] { exchange->finish(code); });
     }
-    curl_multi_poll(multi_.get(), nullptr, 0, kIdleMs, nullptr);
+    curl_multi_poll(multi_.get(), nullptr, 0, under_way.empty() ? kIdleMs : kBusyMs, nullptr);
   }
   for (const auto& [curl, exchange] : under_way) curl_multi_remove_handle(multi_.get(), curl);
 }
