@@ -81,7 +81,7 @@ int exit_code_of(const pb::ChangeAnswer& answer) {
                "saved, but the gateway could not learn from group 0 which nodes have heard; see `status`\n");
     return 1;
   }
-  fmt::print(stderr, "saved, but not in effect until each of these has heard of it and can serve it: {}\n",
+  fmt::print(stderr, "saved, but not in effect until each of these has heard of it: {}\n",
              fmt::join(answer.waiting_for(), ", "));
   return 1;
 }

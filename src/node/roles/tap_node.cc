@@ -50,7 +50,6 @@ TapNode::TapNode(GatedRuntime& runtime, std::unique_ptr<TapServer> server, Membe
                   [this](pb::NodeReport& report) {
                     const kernel::WatcherStats kernel = server_->stats().pump.kernel;
                     for (const auto& [chain, address] : server_->stranded()) report.add_stranded(chain);
-                    for (const ChainId chain : kernel.unattached) report.add_stranded(chain);
                     report.set_unwatched(kernel.unwatched > 0 || report.stranded_size() > 0);
                     report.set_unheld(kernel.gates.obstacle);
                   },
