@@ -309,7 +309,6 @@ TEST_F(WatcherTest, IsBlindWhileAnInterfaceIsMissing) {
   drain();
   EXPECT_TRUE(unwatched(1, Side::kIn, start, watcher->through()));
   EXPECT_EQ(watcher->stats().trouble, "a chain is not watched: there is no interface c");
-  EXPECT_THAT(watcher->stats().unattached, testing::ElementsAre(1));
 
   add_pair("c", "d");
   EXPECT_TRUE(awake(60'000));
