@@ -36,7 +36,7 @@ Each figure is of one run on three crowded cores. **The busy reference server wa
 | The same at 300,000, where the taps overflowed: `timing_noise` | 0 | 0 |
 | `bench cluster --attach kernel --rate 50000 --servers 1`: timely coverage; held | 98.9%; 51% | 96.8%; 35% |
 
-With a limit of 21, which cuts that run's spells as 128 would a busy server's, coverage was 78%. So a busy server may well lose coverage. To let a spell go in portions would win it back.
+With a limit of 21, which cuts that run's spells as 128 would a busy server's, coverage was 78%. So a busy server may well lose coverage. It did, and the limit now [follows the host's queues](fitting-spells-to-queues.md).
 
 ## What the checks cannot see
 

@@ -17,6 +17,6 @@ Class: HARM
 
 **Ran.** The tester's script: all 360,000 arrived, of which 78,120 were held.
 
-**Left.** A part of it still stands, as [N2320](N2320-release-on-several-cpus-overflows-ring.md), and the same burst overflows a shaper's short queue in [N2323](N2323-release-overflows-short-shaper.md).
+**Left.** Chains that share trains [hold up to 500 packets](../fitting-spells-to-queues.md) unless an end of such a veth is in the tagger's network namespace (`TrainTest.H414_*`). A part of it still stands, as [N2320](N2320-release-on-several-cpus-overflows-ring.md), and the same burst overflows a shaper's short queue in [N2323](N2323-release-overflows-short-shaper.md).
 
 **Mended in part.** It was found as: "The burst at the end of a hold overflows the 256-packet ring of a veth with GRO, so up to a tenth of the packets are lost and the function is accused." That case passes. The entry stays open for what its title says.

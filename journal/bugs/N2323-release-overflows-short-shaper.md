@@ -1,4 +1,4 @@
-# N2323: The end of a hold overflows a shaper's short queue, so packets are lost and the function is accused, while status is healthy.
+# N2323: The end of a hold can overflow a short queue or a policer that the tagger cannot see, as on another host, so packets are lost and the function is accused.
 
 Status: open
 Class: HARM
@@ -8,8 +8,12 @@ Class: HARM
 **How it showed.** It breaks promises 1 and 4. Before a `tbf` of 100 Mbit/s, a smooth flow of under 40 Mbit/s lost 62 of 28,275 packets with a limit of 10,000 bytes, and 38 of 14,426 and 39 of 15,822 with one of 6,000.
 All read `drop` at the function. Two runs with `carries = "none"` lost nothing. Before H414's fix, 38 of 16,563 were lost. The manual warns of such a queue, but no entry had it.
 
-**Cause.** Only read. A spell's frames leave at once. The tagger checks them only as far as its own hook, so it never learns of the loss, and goes on holding.
+**Cause.** A spell's frames leave at once, and their number took no account of the queue.
 
-**Test.** `tests/finds/plane/release_overflows_short_shaper.py`.
+**Mended in part.** That case passes: a spell now [fits the queues of the tagger's network namespace](../fitting-spells-to-queues.md) (`HarmTest.N2323_*`, `RoomTest.N2323_*`).
 
-**Not tried.** A developer (a model) suggests an experiment in place of a smaller limit: when a chain loses packets, stop its holds for a moment, and distrust it if the loss stops. The verifier sees such loss on any host, and knows which packets were held.
+**Cost.** One short queue shortens the spells of all that host's chains.
+
+**Left.** A queue in another namespace or on another host, a policer, and a kind of qdisc whose limit is not read. Pacing would help those, and was not built.
+
+**Test.** `tests/finds/plane/release_overflows_short_shaper.py --inside`, which puts the shaper in the function's namespace.

@@ -1,6 +1,6 @@
 # N2440: Since 0.5.0, a busy server's timely coverage has fallen from 99.5% to 67%.
 
-Status: open
+Status: fixed
 Class: CAUTIOUS
 
 **Found by.** A model that measured what the fixes cost, in three alternating runs of each commit on a quiet machine with 32 cores.
@@ -16,8 +16,10 @@ Class: CAUTIOUS
 | Busy: covered packets/s a core | 103,441, 96,467, 101,397 | 69,612, 55,240, 55,592 |
 | Busy: held, % | 31.2, 32.5, 32.5 | 11.0, 10.8, 10.8 |
 
-**Cause.** Not isolated. The likely one is H414's fix, which ends a spell at 128 packets and not 512 (`kMostPackets`), so that its release fits a veth's ring. Spells are then too short for the path's jitter, which was also higher in these runs: 1.3 to 1.7 ms against 0.9 to 1.2.
+**Cause.** H414's fix ended every spell at 128 packets, which that server brings in 0.4 ms. With only that limit changed, coverage was 88 to 99% at 128, and 99.4 to 99.9% at 500. Why the earlier runs were lower still is not known.
 
-**Why the fix stays.** H414 lost tenants' packets and accused their functions. This loses only coverage. Letting a hold go in portions should mend both, and N2320 and N2323 too.
+**Fix.** Chains that share trains hold up to 500 packets, [if their host's queues have room](../fitting-spells-to-queues.md).
 
-**Test.** None yet. That bench shows it.
+**Cost.** Their bursts are as large as in 0.5.0 for a ring that the tagger cannot see (H414). A busy server with a small ring of its own keeps the short spells, and their lower coverage.
+
+**Test.** `TrainTest.N2440_*`, and that bench.

@@ -4,12 +4,14 @@ Promise 4: "ChainWitness's own overload or losses never read as tampering."
 
 Trigger: the function's port has a shaper of 100 Mbit/s with a short queue. The client leaves 0.1 ms or more
 between packets, so none need wait there. With --control the chain has `carries = "none"`.
+With --inside the shaper is in the function's namespace, where the tagger cannot see it.
 """
 
-# Open: N2323
+# Open: N2323 --inside
 # Shows: by timing
 
 import os
+import sys
 import time
 
 from harness import CONTROL, CPUS, Cluster, Job, chain, findings, main, network, raw, sh, sink, udp_frame
@@ -26,7 +28,8 @@ def traffic():
 
 def test():
     network()
-    sh("tc qdisc add dev fw-in root tbf rate 100mbit burst 32kbit limit 6000")
+    interface, *space = ("eb", "fw") if "--inside" in sys.argv else ("fw-in",)
+    sh(f"tc qdisc add dev {interface} root tbf rate 100mbit burst 32kbit limit 6000", *space)
     cluster = Cluster(chain(more='carries = "none"' if CONTROL else ""))
     receiver = Job("server", lambda: len(sink()))
     time.sleep(0.3)
