@@ -16,7 +16,7 @@ the live loss is not traced.
 "ChainWitness's own overload or losses", and asks that they never read as tampering; promise 8 keeps packets flowing at any load only with taps in the kernel. What is
 left is speed. Other tenants' losses are K81, and false findings K23.
 
-**Test.** `FloodGuardTest.AnOverloadedTapTellsAllThatItShedsAndSparesOtherTenants`, at the same load as the test that it replaces.
+**Test.** `FloodGuardTest.AnOverloadedTapTellsAllThatItShedsAndSparesOtherTenants`, at the same load as the test that it replaces. `BusyMachine.Open_K80_*` shows the loss in the model.
 
 **Cost.** None.
 

@@ -7,6 +7,4 @@ Class: CAUTIOUS
 
 A lone chain is never clean beside Cilium, nftables ingress, RPS, generic XDP or a switch in user space, or under about 25 packets/s.
 
-**How to see it.** no test that fails
-
-**Test.** None yet.
+**Test.** `RxHarmTest.Open_U34_*`, for nftables.

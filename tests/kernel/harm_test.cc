@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <linux/pkt_cls.h>
 #include <sys/resource.h>
 
@@ -217,6 +218,15 @@ TEST_P(RxHarmTest, H403_AFrameThatMissesTheLastFilterEndsTheHoldsThoughTheProces
   watcher->gates()->set_schedule(1, kShut);
   send_slowly(30);
   expect_all_in_order();
+}
+
+// A chain with no neighbour is clean only if its own packets wait.
+TEST_P(RxHarmTest, Open_U34_AChainIsHeldBesideAnNftablesIngressChain) {
+  OwnNetwork::run("nft 'table netdev t { chain c { type filter hook ingress device b priority 0; }; }'");
+  start({{1, kShut}});
+  send_slowly(100);
+  expect_all_in_order();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(stats().held, 0), "");
 }
 
 class IfbHarmTest : public HarmTest {};

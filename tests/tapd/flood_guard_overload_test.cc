@@ -1,5 +1,5 @@
 // A tap whose machine is short of CPU, with no one tenant to blame.
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <random>
@@ -97,6 +97,12 @@ TEST_P(Loads, ATapShedsNoMoreThanTheExcess) {
 }
 
 INSTANTIATE_TEST_SUITE_P(BusyMachine, Loads, ::testing::Values(0.97, 1.05, 1.1, 1.2, 1.5, 2.0));
+
+// The excess is a third of the packets.
+TEST_F(BusyMachine, Open_K80_ATapLosesLittleMoreThanWhatItCannotPassOn) {
+  const double lost = run(1.5, 8 * kSecond).lost;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(lost, 0.38), "");
+}
 
 TEST_F(BusyMachine, ASmallExcessCostsOnlyTheBusiestChainsTheirBlocks) {
   run(1.1, 3 * kSecond);
