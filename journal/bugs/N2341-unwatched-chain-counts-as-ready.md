@@ -1,6 +1,6 @@
 # N2341: `chain apply --wait` exits 0 for a chain in the kernel that its taps cannot watch.
 
-Status: fixed
+Status: open
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs.
@@ -10,10 +10,7 @@ a running chain to such interfaces. The tagger's `/healthz` said 503, "a chain i
 
 **Cause.** A tap listed in `stranded` only inline chains. It reported `unwatched` as one flag, which `unheard` does not read.
 
-**Fix.** It also lists each chain of which it lacks a point.
+**Tried, and undone.** The tap also listed each chain of which it lacked a point (6309f35d). The script passed. But then every change to such a chain exited 1, with or without `--wait`, though the manual
+lets a chain be applied before its interfaces exist. That broke both pilots. A fix must count missing points only for `--wait`.
 
-**Cost.** Any change to such a chain, as while its guest is off, takes 6 s and exits 1. The change stands.
-
-**Test.** `tests/bugs/operator/unwatched_chain_counts_as_ready.py` and `WatcherTest.IsBlindWhileAnInterfaceIsMissing`.
-
-**Ran.** Those, and the tester's script, whose three commands now exit 1.
+**Test.** `tests/bugs/operator/unwatched_chain_counts_as_ready.py`, which is expected to fail.

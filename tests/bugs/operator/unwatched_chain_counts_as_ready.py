@@ -1,6 +1,7 @@
 """A chain is added with `--wait` at an interface that does not exist yet. With --control it exists."""
 
-# Fixed: N2341
+# Open: N2341
+# Shows: by timing
 
 import subprocess
 
