@@ -1,6 +1,6 @@
-# H901: A link that injects 51 Mbit/s of junk gets a quiet chain shed, and packets that are dropped meanwhile get no finding (U5).
+# H901: A link's junk can still get a chain shed or skipped, so that drops meanwhile get no finding (N2761, N2762).
 
-Status: fixed
+Status: open
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 27175e74. All before the fix is from its report, and is not our own run.
@@ -20,3 +20,5 @@ The verifier orders all taps to shed the chain, and none of 18 drops on another 
 The new tests were not run without the fix.
 
 **Cost.** Most of a flood's packets have no connection in their finding. Junk still costs about 6 us a packet on a loaded machine, and more than a server can watch still costs that chain its coverage ([K56](K56-overload-collapses.md)).
+
+**Left.** It was found as: "A link that injects 51 Mbit/s of junk gets a quiet chain shed, and packets that are dropped meanwhile get no finding (U5)." That case passes. The entry stays open for N2761 and N2762.
