@@ -21,4 +21,4 @@ Class: WRONG
 
 **What closed it.** The fix of N2360, and a rule for state that only an earlier release has opened: [just the nodes that such a release set up adopt it](../whose-state.md#state-that-names-no-cluster).
 
-**Test.** `RestoreTest.H603_*` and `RestoreTest.N2360_*`. We did not run the new ones without the fix.
+**Test.** `RestoreTest.H603_*` and `RestoreTest.N2360_*`. We saw the new ones fail without the fix.

@@ -16,4 +16,4 @@ It showed in 3 of 3 runs: after 27175e74, after 207f277, and with `owner` left o
 
 **What closed it.** Each node learns its cluster's name with its first answer, and keeps it in its cache. That counts for more than the note. See [whose state](../whose-state.md#state-that-names-no-cluster).
 
-**Test.** `RestoreTest.N2360_*`. We did not run it without the fix.
+**Test.** `RestoreTest.N2360_*`. We saw it fail without the fix.

@@ -14,4 +14,4 @@ The only copies then bear a name which says that they belong to the other cluste
 
 **What closed it.** Before it renames a store, a node reads the name in it, and leaves its own alone.
 
-**Test.** `RestoreTest.N2361_*`. We did not run it without the fix; the script did fail there. The tester's script passes.
+**Test.** `RestoreTest.N2361_*`. We saw it fail without the fix. The tester's script passes.

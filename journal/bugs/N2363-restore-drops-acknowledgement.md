@@ -12,4 +12,4 @@ It takes a group that saved no verdict between the two copies. It showed in 2 of
 
 **What closed it.** Each verdict group lists the ids of its last 1,000 acknowledgements, and a restore compares that list like the others. Those that 0.5.0 saved have no ids, so copies that differ only in those still go by Raft's order.
 
-**Test.** `Copies.N2363_*`. We did not run it without the fix; the script did fail there. The tester's script passes.
+**Test.** `Copies.N2363_*`. We saw it fail without the fix. The tester's script passes.

@@ -13,4 +13,4 @@ The output of `restore` does advise setting history first. It showed in 2 of 2 r
 
 **What closed it.** The time for history is held by a flag of its own, which only setting that time clears. Holding it with the cluster's time would still have brought the old value back at the first `retention`. It costs one more command after a restore.
 
-**Test.** `Incarnations.N2364_*`. We did not run it without the fix; the script did fail there. The tester's script passes.
+**Test.** `Incarnations.N2364_*`. We saw it fail without the fix. The tester's script passes.

@@ -14,4 +14,4 @@ What moves between two of them is in neither, and the freshness is that of the f
 
 **What closed it.** A backward search of several reads ends with a forward read from where it began, and takes in what has moved. The command does the same after paging back. The manual tells other readers to.
 
-**Test.** `LongFeed.N2620_*` and `test_n2620_*` in `tests/cli/commands_claims_check.py`. We did not run it without the fix. The tester's script passes.
+**Test.** `LongFeed.N2620_*` and `test_n2620_*` in `tests/cli/commands_claims_check.py`. We saw it fail without the fix. The tester's script passes.

@@ -12,4 +12,4 @@ A switch alters 10 UDP packets on `fw>exit`. In Chromium the headline is right, 
 
 **What closed it.** A link is also marked for findings that begin before a selector or a mirror.
 
-**Test.** `test_n2621_*` in `tests/cli/page_details_check.py`. We did not run it without the fix. The tester's script passes.
+**Test.** `test_n2621_*` in `tests/cli/page_details_check.py`. We saw it fail without the fix. The tester's script passes.

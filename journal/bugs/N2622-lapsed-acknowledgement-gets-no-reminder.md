@@ -13,4 +13,4 @@ From 300 s to 570 s it gains 100 a second, so the acknowledgement lapses within 
 
 **What closed it.** An incident that was seen acknowledged, and no longer is, is sent at once.
 
-**Test.** `Subscriptions.N2622_*`. We did not run it without the fix. The tester's script passes.
+**Test.** `Subscriptions.N2622_*`. We saw it fail without the fix. The tester's script passes.

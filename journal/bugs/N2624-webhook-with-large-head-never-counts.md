@@ -12,4 +12,4 @@ Class: LATE
 
 **What closed it.** Headers may take 256 KB.
 
-**Test.** `Couriers.N2624_*`. We did not run it without the fix. The tester's script passes.
+**Test.** `Couriers.N2624_*`. We saw it fail without the fix. The tester's script passes.

@@ -11,4 +11,4 @@ Class: LATE
 
 **What closed it.** A connection that ends after an answer is no failure, so the rest follow at once.
 
-**Test.** `Couriers.N2625_*`. We did not run it without the fix. The tester's script passes.
+**Test.** `Couriers.N2625_*`. We saw it fail without the fix. The tester's script passes.

@@ -12,4 +12,4 @@ gave the sequence numbers 1 2 3, then 3 4 5 6, then 3 7 8 9. Number 3 is the tam
 
 **What closed it.** The command leaves out findings before the cursor that it was given.
 
-**Test.** `test_n2626_*` in `tests/cli/commands_claims_check.py`. We did not run it without the fix. The tester's script passes.
+**Test.** `test_n2626_*` in `tests/cli/commands_claims_check.py`. We saw it fail without the fix. The tester's script passes.

@@ -12,4 +12,4 @@ The tenant's trail had six acknowledgements by the provider, of which five were 
 
 **What closed it.** The refusal is a 409, and comes before the trail is written. If another note takes the last room in between, the trail still has the try.
 
-**Test.** `Acknowledgements.N2627_*`. We did not run it without the fix. The tester's script passes.
+**Test.** `Acknowledgements.N2627_*`. We saw it fail without the fix. The tester's script passes.

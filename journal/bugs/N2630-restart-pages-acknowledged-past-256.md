@@ -12,4 +12,4 @@ The gateway restarts 12 s later, and 64 come again. 5 of 5 runs. With 220 chains
 
 **What closed it.** A destination saves when it last had nothing left to send. An incident that was acknowledged before then has been sent, so it needs no entry of its own. Never sending an acknowledged one would have kept it from a log whose receiver was down. Gateways' wall clocks are compared, so an error in one may repeat or leave out an incident that somebody has already seen.
 
-**Test.** `Subscriptions.N2623_N2630_*`. We did not run it without the fix. The tester's script passes.
+**Test.** `Subscriptions.N2623_N2630_*`. We saw it fail without the fix. The tester's script passes.

@@ -14,4 +14,4 @@ The reminders of 1,300 incidents take over five minutes, so the backlog never en
 
 **What closed it.** While slighter incidents wait, a second cursor runs ahead and sends the critical ones. Reminders wait until the backlog is gone, so they cannot keep it going. A growing warning can still be last in a backlog, but that now ends.
 
-**Test.** `Subscriptions.N2631_*`. We did not run it without the fix. The tester's script passes.
+**Test.** `Subscriptions.N2631_*`. We saw it fail without the fix. The tester's script passes.

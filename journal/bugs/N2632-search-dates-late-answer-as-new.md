@@ -12,4 +12,4 @@ Under "Current", Chromium then showed "None in the last hour, as of" a time 2.5 
 
 **What closed it.** A list is dated by when it was asked for, less the answer's age.
 
-**Test.** `test_n2632_*` in `tests/cli/page_details_check.py`. We did not run it without the fix. The tester's script passes.
+**Test.** `test_n2632_*` in `tests/cli/page_details_check.py`. We saw it fail without the fix. The tester's script passes.

@@ -12,4 +12,4 @@ Class: LATE
 
 **What closed it.** Every command now probes a silent gateway, as the readers did, and passes over it after about 4 s.
 
-**Test.** `test_n2633_*` in `tests/cli/commands_claims_check.py`. We did not run it without the fix. The tester's script passes.
+**Test.** `test_n2633_*` in `tests/cli/commands_claims_check.py`. We saw it fail without the fix. The tester's script passes.

@@ -13,4 +13,4 @@ It showed in 6 of 6 runs, one of them with SIGTERM. The control, in which the fi
 
 **What closed it.** The command holds a lock while it waits, and the node sends the reset in its turn only while that is held.
 
-**Test.** `TokenReset.N2640_*`. We did not run it without the fix. The tester's script passes.
+**Test.** `TokenReset.N2640_*`. We saw it fail without the fix. The tester's script passes.

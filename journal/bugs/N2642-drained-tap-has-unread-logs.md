@@ -13,4 +13,4 @@ It showed in 6 of 6 runs, and in 1 of 1 with a tagger. With the former exit left
 
 **What closed it.** A tap is not safe while any chain's earlier settings name it.
 
-**Test.** `Drain.N2642_*`. We did not run it without the fix. The tester's script passes.
+**Test.** `Drain.N2642_*`. We saw it fail without the fix. The tester's script passes.

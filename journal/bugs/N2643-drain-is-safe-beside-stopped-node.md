@@ -13,4 +13,4 @@ It showed in about one try of four: in 5 of 5 runs of several tries with the com
 
 **What closed it.** Every other member must have been heard at the present revision, which the drain itself raised. An expulsion still goes by reports of up to 1.4 s ago.
 
-**Test.** `Drain.N2643_*`. We did not run it without the fix. The tester's script passes.
+**Test.** `Drain.N2643_*`. We saw it fail without the fix. The tester's script passes.

@@ -13,4 +13,4 @@ The chain was idle. By the code, one with verdicts would make its own group conf
 
 **What closed it.** The exception is gone. That alone did not pass the script: a trail took any entry before its first for expired, though a restore makes its numbers leap. Now only later entries of the same incarnation push one out. Such sources now conflict, and `--force` takes the later incarnation.
 
-**Test.** `Copies.N2644_*`. We did not run it without the fix. The tester's script passes.
+**Test.** `Copies.N2644_*`. We saw it fail without the fix. The tester's script passes.

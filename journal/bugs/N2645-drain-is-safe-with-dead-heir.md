@@ -13,4 +13,4 @@ It showed in 6 of 6 runs, and in 1 of 1 each with a spare that was killed, or th
 
 **What closed it.** Every verifier that has chains must have confirmed them, silent or not. An heir that hears of its chains but cannot reach their taps still counts as having them.
 
-**Test.** `Drain.N2645_*`. We did not run it without the fix. The first of the script's three rounds passes, and failed before. Its later rounds drain a verifier that no longer has the chain.
+**Test.** `Drain.N2645_*`. We saw it fail without the fix. The first of the script's three rounds passes, and failed before. Its later rounds drain a verifier that no longer has the chain.

@@ -13,4 +13,4 @@ A signed export of the time of the drops was `VALID`, with exit 0 and no verdict
 
 **What closed it.** A chain that is added while its taps run a lost one of its name is marked so. Its lost time then lasts until it was added.
 
-**Test.** `Changeovers.N2646_*`. We did not run it without the fix. The tester's script passes.
+**Test.** `Changeovers.N2646_*`. We saw it fail without the fix. The tester's script passes.

@@ -13,4 +13,4 @@ It showed in 5 of 5 runs, and in 1 of 1 with a killed node and the command; ther
 
 **What closed it.** The leader holds an expulsion until each ledger node has been heard again, or counts as down. That takes 0.4 s, or 1.4 s if one has just died.
 
-**Test.** `Expulsion.N2648_*`. We did not run it without the fix. The tester's script passes.
+**Test.** `Expulsion.N2648_*`. We saw it fail without the fix. The tester's script passes.

@@ -13,4 +13,4 @@ The new chain got no verdict in the 30 s that were watched. `status` said only t
 
 **What closed it.** A tap keeps no chain from a cache of a later incarnation than its certificate's.
 
-**Test.** `Changeover.N2649_*`. We did not run it without the fix. The tester's script passes.
+**Test.** `Changeover.N2649_*`. We saw it fail without the fix. The tester's script passes.

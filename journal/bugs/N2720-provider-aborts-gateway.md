@@ -11,4 +11,4 @@ Class: CRASH
 
 **Fix.** The library gets only a key's public members, cut at any `=`, and no token that has one. The target's seed is now fixed.
 
-**Test.** `IdTokens.N2720_*`, which we did not run without the fix, and the mutation test.
+**Test.** `IdTokens.N2720_*`, which aborts without the fix, and the mutation test.
