@@ -1,6 +1,6 @@
-# N2600: While a witness is cut off or paused, its function can use a permission that was withdrawn, and the blocks read clean under the new settings.
+# N2600: A withdrawn permission's use can still read clean, for 3 s after a cut-off witness hears of it (N2740).
 
-Status: fixed
+Status: open
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of d532ee2e.
@@ -16,3 +16,5 @@ so `Recovery::is_lost` takes a log that was made under a withdrawn one as good. 
 **Fix.** From 3 s after a withdrawal, a run in which such a witness has relied on that permission is not vouched for, and reads `settings_changed`. It gets no finding, since the witness has not recorded what one would need. The command says that the change is not in effect until the witness has heard.
 
 **Test.** `AWitnessThatIsCutOff.N2600_*`, which failed with our first attempt. The tester's script passed on the real programs with the fix.
+
+**Left.** It was found as: "While a witness is cut off or paused, its function can use a permission that was withdrawn, and the blocks read clean under the new settings." The entry stays open for N2740.

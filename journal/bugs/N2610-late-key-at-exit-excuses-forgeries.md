@@ -1,6 +1,6 @@
-# N2610: After a new key that the exit heard of late, a function that may drop can forge with no finding for 33 s, long after the fault has ended.
+# N2610: A key that the exit hears late still excuses later forgeries, if the verifier also fails over (N2744).
 
-Status: fixed
+Status: open
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of d532ee2e, first in a recorded run under faults.
@@ -15,3 +15,5 @@ If that is over 6 s later, `Recovery::rename` makes every function that may drop
 **Fix.** A function forgets only if its own witness, or a tap just above it, got the key late.
 
 **Test.** `AChange.N2610_*`. We did not run it without the fix. The tester's script passed on the real programs with the fix.
+
+**Left.** It was found as: "After a new key that the exit heard of late, a function that may drop can forge with no finding for 33 s, long after the fault has ended." That case passes. The entry stays open for N2744.

@@ -1,6 +1,6 @@
-# U4: A dropped packet's block is vouched for if its twin passed a blind instance.
+# U4: A dropped packet's block is still vouched for if its twin passed a blind tagger or NAT.
 
-Status: fixed
+Status: open
 Class: CLEAN
 
 **Found by.** A model that listed what the documents and tests of 27175e74 admit. What follows is from its list, and is not our own run.
@@ -26,3 +26,5 @@ Twins that no log shows to be twins, behind a blind tagger or NAT, still cancel.
 **Cost.** While an instance is blind, one more pass over the packets inside two hops in each tick.
 
 **Test.** `Excuses.U4_*`.
+
+**Left.** It was found as: "A dropped packet's block is vouched for if its twin passed a blind instance." The entry stays open for what its title says, which a reviewer (a model) read in the code.

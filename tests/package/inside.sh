@@ -19,6 +19,9 @@ eventually() {
   done
 }
 
+# Before Linux 6.5 a kernel tagger holds nothing for a sender of raised priority, which the lab takes if it may.
+send() { setpriv --bounding-set -sys_nice chainwitness-lab send "$@"; }
+
 all_up() { [[ $(chainwitness status) == "13 of 13 nodes up"* ]]; }
 save_verdicts() { chainwitness observe web --all --json >"$1"; }
 clean_blocks() { grep -c '"verdict":"clean"' verdicts || true; }
@@ -62,7 +65,7 @@ expect_kernel_taps() {
 }
 
 is_watched() {
-  chainwitness-lab send --tagger 192.0.2.2:4789 --vni 200 --rate 150 --seconds 10
+  send --tagger 192.0.2.2:4789 --vni 200 --rate 150 --seconds 10
   chainwitness observe watched --all --json >its-verdicts && grep -q '"verdict":"clean"' its-verdicts
 }
 
@@ -94,7 +97,7 @@ clean_packets() {
 }
 
 is_mostly_clean() {
-  chainwitness-lab send --tagger 198.51.100.2:5004 --vni 1 --rate 150 --seconds 10
+  send --tagger 198.51.100.2:5004 --vni 1 --rate 150 --seconds 10
   sleep 3
   chainwitness observe "$1" --all --json >its-verdicts && (($(clean_packets) > $(sent) / 2))
 }
