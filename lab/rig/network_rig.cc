@@ -224,6 +224,14 @@ void NetworkRig::tamper(Deed deed) {
               : cross_link(deed.stage, 0, std::move(flight));
 }
 
+void NetworkRig::answer_from(int stage) {
+  Flight flight =
+      make_flight({.src = 0xc6130003, .dest = 0xc6130002, .src_port = 9, .dest_port = 9, .size = 90});
+  flight.back = true;
+  flight.maker = stage;
+  leave_function(stage, choose(stage, flight), flight);
+}
+
 int NetworkRig::choose(int stage, const Flight& flight) const {
   const std::vector<int>& steered = stages_[stage].steered;
   const int chosen = steered[scramble(flight.connection.src_port, stage) % steered.size()];
@@ -260,11 +268,13 @@ void NetworkRig::cross_link(int stage, int from, Flight flight) {
       while (!passes(next, flight.connection, flight.back)) next = next_stage(next, flight.back);
       return cross_link(next, from, std::move(flight));
     }
-    if (deed->kind == Kind::kModify && !deed->inside) alter_frame(flight.datagram);
+    if (deed->kind == Kind::kModify && !deed->inside)
+      deed->routes ? route(flight.datagram, 0xfe) : alter_frame(flight.datagram);
   }
   // Forward, this link leads to the stage that an answer comes from.
   int end = flight.back && !stages_[stage].mirror ? stage_before(stage, true) : stage;
-  while (end != stage && !passes(end, flight.connection, true)) end = stage_before(end, true);
+  while (end != stage && end != flight.maker && !passes(end, flight.connection, true))
+    end = stage_before(end, true);
   if (stages_[end == 0 ? last_stage() : end].routed) route(flight.datagram, 0xff);
   const LinkSettings way{.delay = (50 + 30 * to) * kMicrosecond, .jitter = 80 * kMicrosecond};
   const int arm = to + (flight.back ? kMostInstances : 0);

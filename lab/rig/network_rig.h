@@ -36,6 +36,7 @@ class NetworkRig {
     int stage = 1;
     bool back = false;
     bool inside = false;  // The function does it instead. That is no reroute.
+    bool routes = false;  // A modification is only what a router does.
   };
 
   struct Done : Deed {
@@ -58,6 +59,8 @@ class NetworkRig {
 
   void run_traffic(Nanos time);
   void tamper(Deed deed);
+  // The function sends a UDP packet of its own on the way back.
+  void answer_from(int stage);
 
   // The stage's packets go to these instances from now on.
   void steer(int stage, std::vector<int> instances) { stages_[stage].steered = std::move(instances); }
@@ -96,6 +99,7 @@ class NetworkRig {
     Connection connection;
     Done* deed = nullptr;
     bool back = false;
+    int maker = -1;  // The stage of the function that made it.
   };
 
   int last_stage() const { return static_cast<int>(stages_.size()) - 1; }

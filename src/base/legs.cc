@@ -69,24 +69,26 @@ bool has_way_back(const pb::Chain& chain) {
   return std::ranges::any_of(taps_at(chain, 0), [](const pb::Tap* tap) { return faces(*tap, true); });
 }
 
-bool is_routed_for(const pb::Chain& chain, int stage, Marks packet) {
+bool is_routed_for(const pb::Chain& chain, int stage, Marks packet, int maker) {
   const int exit = exit_stage(chain);
   if ((packet & kBackMark) == 0 || (stage < exit && chain.functions(stage - 1).mirror()))
     return is_routed_to(chain, stage);
   const std::vector<Texts> marked = marked_selectors(chain);
-  for (const pb::Function& next : chain.functions() | std::views::drop(stage % exit)) {
-    const bool may_be_its_own =
-        next.may_send() || !selectors_for(next, kSend).empty() || (permissions_of(next) & kRewrites) != 0;
+  for (int index = stage % exit; index < chain.functions_size(); ++index) {
+    const pb::Function& next = chain.functions(index);
+    const bool sends_back = !next.mirror() && faces(next.witness(), true);
     const bool is_selected = (mark_of(lists_of(next).front(), marked) & ~packet) == 0;
-    if (!is_selected && !(may_be_its_own && next.routed())) continue;
-    if (next.routed() || (!next.mirror() && faces(next.witness(), true))) return next.routed();
+    if (!is_selected && !(sends_back && index + 1 == maker)) continue;
+    if (next.routed() || sends_back) return next.routed();
   }
   return chain.exit_routed();
 }
 
 bool is_routed_to(const pb::Chain& chain, int stage, bool back) {
   return std::ranges::any_of(std::views::iota(0, 1 << marked_selectors(chain).size()), [&](int marks) {
-    return is_routed_for(chain, stage, marks | (back ? kBackMark : 0));
+    return std::ranges::any_of(std::views::iota(0, exit_stage(chain)), [&](int maker) {
+      return is_routed_for(chain, stage, marks | (back ? kBackMark : 0), maker);
+    });
   });
 }
 

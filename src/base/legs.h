@@ -39,8 +39,9 @@ std::vector<std::vector<std::string>> marked_selectors(const pb::Chain& chain);
 bool faces(const pb::Tap& tap, bool back);
 bool has_way_back(const pb::Chain& chain);
 
-// On the way back, the link to a stage is routed if one is by which forward packets leave that place.
-bool is_routed_for(const pb::Chain& chain, int stage, Marks packet);
+// On the way back, the link to a stage is routed if one is by which forward packets leave that place. The
+// packet comes from where its marks say, or from the function of the stage `maker`, which need not select it.
+bool is_routed_for(const pb::Chain& chain, int stage, Marks packet, int maker);
 // Whether it is for any packet of that direction.
 bool is_routed_to(const pb::Chain& chain, int stage, bool back);
 

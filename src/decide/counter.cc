@@ -209,6 +209,11 @@ void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
   }
   const uint64_t name = entered_as(exit);
   const uint64_t key = key_of(name, exit.envelope, exit.ttl);
+  if (exit.other_envelope != 0 && !holds(key)) {
+    Sighting other = exit;
+    other.envelope = std::exchange(other.other_envelope, 0);
+    if (holds(key_of(entered_as(other), other.envelope, other.ttl))) return leave(other, id, tick);
+  }
   if (const auto single = singles_.find(key); single != singles_.end()) {
     const bool has_passed = pass_single(single->second, exit, id, tick);
     if (!has_passed) unfold(key, single->second);

@@ -63,6 +63,8 @@ struct Sighting : Names {
   // inside, it may be the exit of one with this digest. That is no finding, and the packet is not vouched
   // for.
   uint64_t alias = 0;
+  // If not 0, the envelope with which it entered the link above if another tap sent it than the likeliest.
+  uint64_t other_envelope = 0;
 
   Nanos sent_by = kLongAgo;  // If its tap held it past `hi`, the limits of the hops below count from this.
   // The length of a short frame, if nothing else gives that. A link may only pad it, which makes this 0.

@@ -73,6 +73,10 @@ void Log::rename(const std::function<void(Names&)>& rename) {
     }
     if (sighting.was != 0) sighting.was = renamed(sighting.was).family;
     if (sighting.alias != 0) sighting.alias = renamed(sighting.alias).digest;
+    if (Names other{.envelope = sighting.other_envelope}; other.envelope != 0) {
+      rename(other);
+      sighting.other_envelope = other.envelope;
+    }
   }
 }
 
@@ -101,7 +105,8 @@ void Log::transfer(Archive& archive, Fates& fates, Nanos now) {
     bool is_short = sighting.unpadded != 0;
     bool has_alias = sighting.alias != 0;
     bool is_steered = sighting.not_from != 0;
-    archive.flags(sighting.again, is_tied, is_unwell, has_ttl, is_short, has_alias, is_steered);
+    bool has_other = sighting.other_envelope != 0;
+    archive.flags(sighting.again, is_tied, is_unwell, has_ttl, is_short, has_alias, is_steered, has_other);
     archive.bounds(sighting.lo, sighting.hi);
     if (archive.reading()) hi_ = std::max(hi_, sighting.hi);
     if (archive.reading() && i >= taken_) {
@@ -117,6 +122,7 @@ void Log::transfer(Archive& archive, Fates& fates, Nanos now) {
     if (is_short) archive.number(sighting.unpadded);
     if (has_alias) archive.name(sighting.alias);
     if (is_steered) archive.number(sighting.not_from);
+    if (has_other) archive.name(sighting.other_envelope);
     if (i < taken_) continue;
     sighting.sent_by = std::max(sighting.sent_by, sighting.hi);
     Nanos hi = sighting.hi;

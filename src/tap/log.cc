@@ -21,6 +21,11 @@ void Log::mark_absent(const Sighting& sighting) {
       {open_.count - 1, sighting.digest, sighting.tag, sighting.health, sighting.envelope});
 }
 
+void Log::add_routed(const RoutedHeader& header, Nanos time) {
+  if (!routed_) routed_ = std::make_unique<RoutedHeaders>();
+  routed_->add(header, std::max(time, last_time_));
+}
+
 void Log::finish() {
   seal(kForever);
   settle_ = nullptr;
@@ -61,6 +66,7 @@ void Log::close_with(const PackedPackets& packets) {
   open_.link_talk = std::exchange(link_talk_, 0);
   summarize(packets);
   if (!aliases_.empty()) take_aliases(packets);
+  if (routed_) open_.routed = routed_->take_for(packets);
   store(open_, first, last, packets, digests);
   open_ = {};
 }

@@ -3,11 +3,13 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <memory>
 #include <string>
 
 #include "base/prefetch.h"
 #include "tap/packed_packets.h"
 #include "tap/pull.h"
+#include "tap/routed_headers.h"
 
 namespace cw::tap {
 
@@ -54,6 +56,7 @@ class alignas(kCacheLine) Log {
 
   // Its packet must be added later, and takes it into its run.
   void add_alias(const Alias& alias) { aliases_.emplace(alias.packet, alias); }
+  void add_routed(const RoutedHeader& header, Nanos time);
 
   // Closes the open run, if there is one. A pull does this too.
   void close();
@@ -164,7 +167,8 @@ class alignas(kCacheLine) Log {
   uint64_t reader_ = 0;
   uint32_t link_talk_ = 0;
   bool seamless_ = false;
-  std::multimap<Digest, Alias> aliases_;  // Of packets that are in no closed run yet.
+  std::multimap<Digest, Alias> aliases_;   // Of packets that are in no closed run yet.
+  std::unique_ptr<RoutedHeaders> routed_;  // Most logs never need it.
 
   std::deque<Stored> runs_;
   uint64_t first_run_ = 0;

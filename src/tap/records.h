@@ -140,6 +140,16 @@ struct Alias {
   bool operator==(const Alias&) const = default;
 };
 
+// A tap that cannot tell whether a packet came by a routed link logs it as if not. This is what a tap above
+// logged otherwise. Each has only the bits under kHeaderMask.
+struct RoutedHeader {
+  Envelope plain = 0;
+  Envelope routed = 0;
+  Envelope former = 0;  // The routed one by the key before, as in Alias.
+
+  bool operator==(const RoutedHeader&) const = default;
+};
+
 // Consecutive packets of one chain at one point, in the order that they left a tagger or reached any
 // other tap. Runs are numbered from 0 in their log. Only a tagger's run may be empty: it closes blocks.
 struct Run {
@@ -163,11 +173,12 @@ struct Run {
 
   uint32_t link_talk = 0;  // Frames that passed unlogged since the run before, as the chain allows.
 
-  std::vector<Absent> absent;       // Witness, kIn only; by rising index.
-  Ties ties;                        // Witness only.
-  std::vector<Alias> aliases;       // Not a tagger's. By rising `packet`.
-  Manifest manifest;                // Tagger only.
-  std::vector<Sighting> sightings;  // Exit only.
+  std::vector<Absent> absent;        // Witness, kIn only; by rising index.
+  Ties ties;                         // Witness only.
+  std::vector<Alias> aliases;        // Not a tagger's. By rising `packet`.
+  std::vector<RoutedHeader> routed;  // Likewise, by rising `plain`.
+  Manifest manifest;                 // Tagger only.
+  std::vector<Sighting> sightings;   // Exit only.
 
   bool operator==(const Run&) const = default;
 };
@@ -176,7 +187,8 @@ struct Run {
 inline size_t weight_of(const Run& run) {
   const Manifest& manifest = run.manifest;
   return 8 + run.sightings.size() + run.absent.size() + 2 * run.ties.size() + 2 * run.aliases.size() +
-         2 * manifest.opened.size() + (manifest.arrivals ? manifest.arrivals->cells.size() / 4 : 0) +
+         2 * run.routed.size() + 2 * manifest.opened.size() +
+         (manifest.arrivals ? manifest.arrivals->cells.size() / 4 : 0) +
          (manifest.round ? manifest.round->blocks.size() + manifest.round->guests.size() : 0);
 }
 

@@ -33,6 +33,7 @@ enum RunFlag : uint32_t {
   kHasAliases = 1 << 19,
   kHasService = 1 << 20,
   kHasWaits = 1 << 21,
+  kHasRouted = 1 << 22,
 };
 
 constexpr size_t kMarkerBytes = 3;
@@ -74,6 +75,7 @@ uint32_t flags_of(const Run& run) {
          flag(run.manifest.round && run.manifest.round->pool_service != 0, kHasService) |
          flag(run.manifest.round && has_waits(*run.manifest.round), kHasWaits) |
          flag(run.link_talk != 0, kHasLinkTalk) | flag(!run.aliases.empty(), kHasAliases) |
+         flag(!run.routed.empty(), kHasRouted) |
          flag(run.manifest.round && std::ranges::any_of(run.manifest.round->blocks, &Closed::mixed),
               kHasMixed);
 }
@@ -336,6 +338,26 @@ std::vector<Alias> read_aliases(Reader& in, uint32_t run_count) {
   return aliases;
 }
 
+void write_routed(Writer& out, const std::vector<RoutedHeader>& headers) {
+  const bool has_former = std::ranges::any_of(headers, &RoutedHeader::former);
+  out.varint(headers.size() << 1 | (has_former ? 1 : 0));
+  for (const RoutedHeader& header : headers) {
+    write_header(out, header.plain);
+    write_header(out, header.routed);
+    if (has_former) write_header(out, header.former);
+  }
+}
+
+std::vector<RoutedHeader> read_routed(Reader& in, uint32_t run_count) {
+  const uint64_t head = in.varint();
+  if (head >> 1 > run_count) in.fail();
+  std::vector<RoutedHeader> headers(in.ok() ? head >> 1 : 0);
+  for (RoutedHeader& header : headers)
+    header = {read_header(in), read_header(in), (head & 1) != 0 ? read_header(in) : 0};
+  if (!std::ranges::is_sorted(headers, {}, &RoutedHeader::plain)) in.fail();
+  return headers;
+}
+
 }  // namespace
 
 void RunCodec::write(Writer& out, const Run& run) {
@@ -366,6 +388,7 @@ void RunCodec::write(Writer& out, const Run& run) {
   if (flags & kHasWaits) write_waits(out, *run.manifest.round);
   if (flags & kHasLinkTalk) out.varint(run.link_talk);
   if (flags & kHasAliases) write_aliases(out, run.aliases);
+  if (flags & kHasRouted) write_routed(out, run.routed);
   if (flags & kHasSightings) write_sightings(out, run);
 }
 
@@ -406,6 +429,7 @@ Run RunCodec::read(Reader& in) {
   }
   if (flags & kHasLinkTalk) run.link_talk = in.varint();
   if (flags & kHasAliases) run.aliases = read_aliases(in, run.count);
+  if (flags & kHasRouted) run.routed = read_routed(in, run.count);
   if (flags & kHasSightings) read_sightings(in, run);
   const auto has_lane = [](const Opened& opened) { return opened.own_lane.has_value(); };
   if (!legacy_ && ((flags & kHasRecalled) != 0 || std::ranges::any_of(run.manifest.opened, has_lane)))

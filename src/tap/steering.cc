@@ -26,15 +26,13 @@ Steering::Steering(const pb::Chain& settings) : watched_(settings.select()), res
   for (const Leg& leg : legs_of(settings))
     steps_.push_back({leg.function + 1, leg, settings.functions(leg.function).mirror()});
   steps_.push_back({.stage = exit_stage(settings)});
-  const bool rejects = std::ranges::any_of(settings.functions(), [](const pb::Function& each) {
-    return each.routed() && (permissions_of(each) & kReject) != 0;
-  });
   for (Step& step : steps_ | std::views::drop(1)) {
-    step.routes_rejections = has_back && rejects && cw::is_routed_to(settings, step.stage, true);
     for (Marks packet = 0; packet <= used_; ++packet) {
       const bool is_of_its_way =
           (packet & ~used_) == 0 && ((packet ^ step.leg.wanted) & step.leg.asked & kBackMark) == 0;
-      step.routed[packet] = is_of_its_way && is_routed_for(settings, step.stage, packet);
+      for (int sender = 0; is_of_its_way && sender < exit_stage(settings); ++sender)
+        step.routed[packet] |= Senders{is_routed_for(settings, step.stage, packet, sender)} << sender;
+      step.is_ever_routed |= step.routed[packet] != 0;
     }
   }
 }
@@ -69,14 +67,9 @@ int Steering::end_of_link(int stage, bool leaves, Marks packet) const {
   return leaves || steps_[step].mirror ? next_step(step, packet) : step;
 }
 
-bool Steering::routes_like(const Steering& other) const {
-  const auto routing = [](const Step& step) { return std::pair(step.routed, step.routes_rejections); };
-  return std::ranges::equal(steps_, other.steps_, {}, routing, routing);
-}
-
 // All links to a step are one hop. If only another packet's link is routed, the keyed bits must hold the TTL.
 Envelope Steering::marked(Envelope envelope, int end_of_link, Marks packet, bool is_routed) const {
-  if (!is_routed && steps_[end_of_link].routed.any())
+  if (!is_routed && steps_[end_of_link].is_ever_routed)
     envelope ^= (padded(envelope) & kTtlMask) << std::countr_zero(kHeaderMask);
   return (envelope & ~(Envelope{used_} << kMarksAt)) | Envelope{packet} << kMarksAt;
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <bitset>
+#include <array>
 #include <memory>
 
 #include "base/legs.h"
@@ -38,22 +38,28 @@ class Steering {
   // Where the link ends by which the packet reaches a tap of this stage, or leaves it. A mirror gets a copy
   // of what is on the link past it.
   int end_of_link(int stage, bool leaves, Marks packet) const;
-  // A function that rejects a packet need not select its own answer, so that may come by any link.
-  bool is_routed_to(int step, Marks packet, bool is_rejection) const {
-    return steps_[step].routed[packet] ||
-           (is_rejection && packet >= kBackMark && steps_[step].routes_rejections);
+  // Whether the link to this step is, if the tap of the stage `sender` sent the packet into it. With 0, the
+  // packet came the way that its marks say.
+  bool is_routed_to(int step, Marks packet, int sender = 0) const {
+    return (steps_[step].routed[packet] >> sender & 1) != 0;
   }
-  // For settings with the same legs. On the way back, permissions may change which links are routed.
-  bool routes_like(const Steering& other) const;
+  // A function need not select what it makes. So on the way back a tap may be unable to tell whether a packet
+  // came by a routed link or by a plain one.
+  bool is_routed_for_some(int step, Marks packet) const {
+    const Senders routed = steps_[step].routed[packet];
+    return routed != 0 && routed != (Senders{1} << steps_.back().stage) - 1;
+  }
   Envelope marked(Envelope envelope, int end_of_link, Marks packet, bool is_routed) const;
 
  private:
+  using Senders = uint32_t;  // A bit for each stage.
+
   struct Step {
     int stage = 0;
     Leg leg;
     bool mirror = false;
-    std::bitset<size_t{2} * kBackMark> routed;  // By a packet's marks.
-    bool routes_rejections = false;             // On the way back.
+    std::array<Senders, size_t{2} * kBackMark> routed{};  // By a packet's marks.
+    bool is_ever_routed = false;
   };
 
   Selection watched_;

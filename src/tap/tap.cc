@@ -48,14 +48,6 @@ Envelope as_it_came(Envelope envelope, const Arrival& arrival) {
   return decapsulated(envelope, arrival.outer_ecn) ^ (arrival.astray ? kUnmarked : 0);
 }
 
-bool may_be_rejection(const packet::Parsed& packet) {
-  const Bytes segment = packet.body.subspan(packet.transport);
-  const uint8_t proto = packet.connection.proto;
-  return proto == packet::kIcmp || proto == packet::kIcmp6 ||
-         (proto == packet::kTcp && segment.size() >= packet::kTcpSize &&
-          (segment[packet::kTcpFlagsAt] & packet::kTcpRst) != 0);
-}
-
 Traits traits_of(const Arrival& arrival, const packet::Parsed& packet) {
   const Bytes segment = packet.body.subspan(packet.transport);
   return {arrival.back, packet.connection.proto == packet::kTcp && !packet.fragment && !packet.cut &&
@@ -282,11 +274,18 @@ void Tap::digest(Admitted& admitted, Side side) {
       admitted.chain->steering &&
       !admitted.chain->steering->is_watched(parsed.connection, traits_of(admitted.arrival, parsed));
   admitted.skipped |= admitted.unselected;
-  finish_naming(admitted.chain->namer, admitted, side, datagram, parsed, result);
+  const std::optional<Envelope> routed =
+      finish_naming(admitted.chain->namer, admitted, side, datagram, parsed, result);
   result.has_trailer = parsed.body.end() != datagram.end() && !packet::trailer_of(datagram, parsed).empty();
   result.has_former = false;
+  std::optional<Envelope> former_routed;
   if (admitted.chain->former_namer) [[unlikely]]
-    name_by_former_key(admitted, side, datagram);
+    former_routed = name_by_former_key(admitted, side, datagram);
+  if (routed && !admitted.skipped) [[unlikely]] {
+    log_of(admitted, side)
+        .add_routed({result.envelope & kHeaderMask, *routed, former_routed.value_or(0)},
+                    admitted.arrival.time);
+  }
   if (admitted.chain->has_offloads &&
       (admitted.arrival.raised_id.by != 0 || packet::may_have_chosen_id(parsed))) [[unlikely]]
     add_alias(admitted, side, datagram);
@@ -315,9 +314,10 @@ bool Tap::move_to_segment(Admitted& admitted, Side side, size_t index) {
   return true;
 }
 
-void Tap::finish_naming(Namer& namer, const Admitted& admitted, Side side, Bytes datagram,
-                        const packet::Parsed& parsed, packet::Digested& named) const {
+std::optional<Envelope> Tap::finish_naming(Namer& namer, const Admitted& admitted, Side side, Bytes datagram,
+                                           const packet::Parsed& parsed, packet::Digested& named) const {
   const Steering* steering = admitted.chain->steering.get();
+  std::optional<Envelope> routed;
   if (steering == nullptr) [[likely]] {
     named.denied = 0;
     namer.finish(datagram, parsed, false, named);
@@ -327,14 +327,21 @@ void Tap::finish_naming(Namer& namer, const Admitted& admitted, Side side, Bytes
     named.denied = steering->denied(admitted.chain->stage, parsed.connection, traits);
     const Marks marks = named.marks = steering->marks_of(parsed.connection, traits);
     const int end = steering->end_of_link(admitted.chain->stage, leaves, marks);
-    const bool is_routed = steering->is_routed_to(end, marks, traits.back && may_be_rejection(parsed));
+    const bool is_in_doubt = !leaves && steering->is_routed_for_some(end, marks);
+    const bool is_routed =
+        !is_in_doubt && steering->is_routed_to(end, marks, leaves ? admitted.chain->stage : 0);
     namer.finish(datagram, parsed, is_routed, named);
     named.envelope = steering->marked(named.envelope, end, marks, is_routed);
+    if (is_in_doubt) {
+      const Envelope other = namer.enveloper.envelope(datagram, parsed, named.health, true);
+      routed = as_it_came(steering->marked(other, end, marks, true), admitted.arrival) & kHeaderMask;
+    }
   }
   if (packet::has_service_header(parsed)) [[unlikely]]
     named.envelope |=
         packet::service_counts(&admitted.arrival.datagram[parsed.body.data() - datagram.data()]);
   named.envelope = as_it_came(named.envelope, admitted.arrival);
+  return routed;
 }
 
 // No tap is above a tagger.
@@ -369,14 +376,18 @@ std::vector<Log*> Tap::logs_of(const Chain& chain) {
   return logs;
 }
 
-void Tap::name_by_former_key(Admitted& admitted, Side side, Bytes datagram) {
+std::optional<Envelope> Tap::name_by_former_key(Admitted& admitted, Side side, Bytes datagram) {
   Chain& chain = *admitted.chain;
-  if (admitted.arrival.time > chain.overlap_until) return chain.former_namer.reset();
+  if (admitted.arrival.time > chain.overlap_until) {
+    chain.former_namer.reset();
+    return std::nullopt;
+  }
   packet::Digested named;
-  finish_naming(*chain.former_namer, admitted, side, datagram, chain.former_namer->begin(datagram, named),
-                named);
+  const std::optional<Envelope> routed = finish_naming(*chain.former_namer, admitted, side, datagram,
+                                                       chain.former_namer->begin(datagram, named), named);
   admitted.packet.has_former = true;
   admitted.packet.former = {named.digest, named.tag, named.envelope};
+  return routed;
 }
 
 void Tap::send_unlogged(Side side, const Admitted& admitted) {

@@ -283,9 +283,10 @@ class Tap {
   void send_unlogged(Side side, const Admitted& admitted);
   std::span<uint8_t> copy_of(Bytes datagram);
   Chain& begin_version(const pb::Chain& settings, const Key& key, const Place& place, Nanos now);
-  void name_by_former_key(Admitted& admitted, Side side, Bytes datagram);
-  void finish_naming(Namer& namer, const Admitted& admitted, Side side, Bytes datagram,
-                     const packet::Parsed& parsed, packet::Digested& named) const;
+  // These two return RoutedHeader::routed, if the packet needs one.
+  std::optional<Envelope> name_by_former_key(Admitted& admitted, Side side, Bytes datagram);
+  std::optional<Envelope> finish_naming(Namer& namer, const Admitted& admitted, Side side, Bytes datagram,
+                                        const packet::Parsed& parsed, packet::Digested& named) const;
   void add_alias(const Admitted& admitted, Side side, Bytes datagram);
   Log& log_of(const Admitted& admitted, Side side);
   std::vector<Log*> logs_of(const Chain& chain);

@@ -557,6 +557,27 @@ void Recovery::name_for_core(const Source& source, Bounds bounds) {
         packets_.sightings[index]);
     packets_.sightings[index].has_family = gives_families;
   }
+  if (steering_ && !run.summary.routed.empty()) give_routed(source, keys.own);
+}
+
+// Of a packet's two envelopes, the one that fits its marks comes first, and is the guess for the tap above.
+void Recovery::give_routed(const Source& source, uint32_t key) {
+  const std::vector<tap::RoutedHeader>& headers = source.log.runs().front().summary.routed;
+  for (size_t index = 0; index < packets_.traces.size(); ++index) {
+    Envelope& logged = packets_.traces[index].envelope;
+    const auto header =
+        std::ranges::lower_bound(headers, logged & kHeaderMask, {}, &tap::RoutedHeader::plain);
+    if (header == headers.end() || header->plain != (logged & kHeaderMask)) continue;
+    decide::Sighting& sighting = packets_.sightings[index];
+    const Envelope clear = sighting.envelope & ~kHeaderMask;
+    sighting.other_envelope =
+        key == renamer_.key() ? header->routed | clear
+                              : renamer_.former_envelope(key, header->former | clear, header->routed | clear);
+    const Marks marks = steering_->marks_in(logged);
+    if (!steering_->is_routed_to(steering_->next_step(step_of(source.id.point) - 1, marks), marks)) continue;
+    std::swap(sighting.envelope, sighting.other_envelope);
+    logged = header->routed | (logged & ~kHeaderMask);
+  }
 }
 
 void Recovery::give_aliases(std::span<const tap::Alias> aliases, uint32_t key) {

@@ -329,6 +329,7 @@ class Recovery {
   static void follow_overruns(Source& source);
   void sight(Source& source, Rebuilder::Result result);
   void name_for_core(const Source& source, Bounds bounds);
+  void give_routed(const Source& source, uint32_t key);
   void give_aliases(std::span<const tap::Alias> aliases, uint32_t key);
   void read_ties(Source& source, bool is_new);
   void lose_run(const Source& source, Bounds bounds);

@@ -51,6 +51,9 @@ class Renamer {
 
   // `sighting` has the packet's own names under that key, and `former` its former ones.
   void give_former(uint32_t key, const decide::Names& former, decide::Names& sighting);
+  Envelope former_envelope(uint32_t key, Envelope former, Envelope own) {
+    return former_or_own(later_[key].names[kEnvelopes], former, own);
+  }
   Digest former_digest(uint32_t key, Digest former, Digest own) {
     return former_or_own(later_[key].names[kDigests], former, own);
   }

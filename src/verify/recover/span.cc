@@ -63,8 +63,7 @@ bool goes_on_under(const pb::Chain& before, const pb::Chain& after) {
   if (after.version() == before.version()) return true;
   // Only with a new key do the taps give each packet both its names.
   if (rewrites_fields(before) != rewrites_fields(after) && before.key() == after.key()) return false;
-  return google::protobuf::util::MessageDifferencer::Equals(path_of(before), path_of(after)) &&
-         tap::Steering(before).routes_like(tap::Steering(after));
+  return google::protobuf::util::MessageDifferencer::Equals(path_of(before), path_of(after));
 }
 
 Span::Span(const pb::Chain& only) : Span({{std::make_shared<pb::Chain>(only)}}, 0) {}

@@ -126,6 +126,30 @@ TEST(WayBack, H214_OnlyWhatARoutedFunctionSelectsCrossesItsRouter) {
               ElementsAre("drop tagger>fw"));
 }
 
+// The tagger's answers and the function's own come to the firewall by different links, of which one is
+// routed.
+TEST(WayBack, N2100_OnlyTheLinkThatAPacketCameByMayRouteIt) {
+  for (const bool is_ips_routed : {true, false}) {
+    NetworkRig rig(1,
+                   {{.name = "tagger", .ways = NetworkRig::Stage::kTogether},
+                    {"fw"},
+                    {.name = "ips", .routed = is_ips_routed, .select = {"tcp"}},
+                    {.name = "exit", .routed = !is_ips_routed}},
+                   3000);
+    rig.change([](pb::Chain& chain) { chain.mutable_functions(1)->set_may_send(true); });
+    for (int tenth = 0; tenth < 600; ++tenth) {
+      rig.run_traffic(kSecond / 10);
+      rig.answer_from(2);
+      if (tenth == 150) rig.change_key();
+      if (tenth == 80 || tenth == 200)
+        rig.tamper({.kind = Kind::kModify, .stage = 1, .back = true, .routes = true});
+    }
+    const NetworkRig::Report report = rig.finish();
+    EXPECT_EQ(report.findings, std::vector<std::string>(is_ips_routed ? 2 : 0, "modify tagger>fw"));
+    EXPECT_GE(rig.clean_share(25 * kSecond, 58 * kSecond), 0.99);
+  }
+}
+
 TEST(Selectors, H216_AFindingNamesNoFunctionThatItsPacketMustNotCross) {
   EXPECT_THAT(findings({{"tagger"}, {"fw"}, {.name = "proxy", .select = {"tcp"}}, {"ips"}, {"exit"}},
                        {{Kind::kReroute, 1}, {Kind::kInject, 3}}),
