@@ -1,6 +1,6 @@
-# H214: Beside a selective, routed function that may send, a plain link on the way back may still lower the TTL and read clean (N2100).
+# H214: Beside a selective function, a plain link on the way back may lower the TTL and forge Ethernet addresses, and reads clean.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 27175e74. The figures of how it showed are from its runs.
@@ -13,4 +13,4 @@ Class: CLEAN
 
 **Test.** `Answers.H214_*`, and `WayBack.H214_*` for honest traffic. The tester's script passed on the real programs, with and without its trigger (one run each).
 
-**Mended in part.** It was found as: "Beside a selective function, a plain link on the way back may lower the TTL and forge Ethernet addresses, and reads clean." That case passes. The entry stays open for what its title says.
+**The rest** was [N2100](N2100-link-past-a-sending-function.md), which is mended too.

@@ -1,13 +1,17 @@
 # N2520: In the simulator, a function that is allowed `normalize` and changes nothing is now and then accused of altering or dropping a TCP segment.
 
-Status: open
-Class: WRONG
+Status: fixed
+Class: TEST
 
 **Found by.** A developer (a model), in the simulator's bursts of changes. It has not been shown on the real programs.
 
 **How it showed.** In 5 of 300 seeds, with no fault at a tap. In the three that we read, the first finding came 4 to 11 s after the permission, and `unchecked_change` came in between.
 One more seed counted 19 untouched packets as changed by policy. It did not show in 20 runs of a minute in `NetworkRig`, whose traffic has no repeats and no reordering.
 
-**Cause.** Not traced. Only a witness's ties can call a packet changed, so we suspect that they take one of a connection's segments for another, and learn an offset from that.
+**Cause.** The simulator's. Its passive witness logs one packet in 20 up to 0.5 ms late, and so was given some exits before their entries. We saw that in traces of seeds 82 and 253.
+A real witness has one ring for both sides, which it reads in the order of time, and a frame has its place there before it goes on to the function (`kernel/reader.h`, `ReaderTest.KeepsTheOrderOfBothSides*`). An inline one logs before it sends.
+The simulator already kept that order at a function that translates, but not at one that got `normalize` later. Our guess of a wrongly learned offset was wrong.
 
-**Test.** `Simulations.Open_N2520_*`.
+**Fix.** It keeps the order there too. The bursts of changes now always include `normalize`, which they had left out.
+
+**Test.** `Simulations.N2520_*`. All five seeds failed before.

@@ -271,8 +271,8 @@ void Nemesis::change_settings() {
 // A permission that its function does not use allows no deed. All but the first two take new ties.
 void Nemesis::change_in_a_burst() {
   static constexpr std::array kUnused{"trailer", "link_talk", "reject", "nat udp port 1", "normalize"};
-  const Cluster::Chain& chain = dice_.pick(cluster_.chains());
-  const size_t choices = !may_open_gaps_ ? 2 : kUnused.size() - (cluster_.options().allows_normalize ? 0 : 1);
+  Cluster::Chain& chain = cluster_.chains()[dice_.below(cluster_.chains().size())];
+  const size_t choices = !may_open_gaps_ ? 2 : kUnused.size();
   std::vector<std::string> changes;
   Nanos time = 0;
   for (int64_t left = dice_.between(2, 5); left > 0 && changes_ < control::kMostEarlier; --left, ++changes_) {
@@ -284,7 +284,9 @@ void Nemesis::change_in_a_burst() {
       pb::ChainSpec& spec = *command.mutable_apply()->add_chains() = chain.spec;
       spec.set_flows(static_cast<pb::FlowPolicy>(dice_.below(pb::FlowPolicy_ARRAYSIZE)));
       changes.emplace_back(kUnused.at(dice_.below(choices)));
-      spec.mutable_functions(static_cast<int>(dice_.below(spec.functions_size())))->add_allow(changes.back());
+      const int function = static_cast<int>(dice_.below(spec.functions_size()));
+      spec.mutable_functions(function)->add_allow(changes.back());
+      if (changes.back() == "normalize") chain.path.set_tied(function + 1);
     }
     later(time, [this, command] { cluster_.submit(command); });
     time += dice_.between(0, dice_.chance(0.5) ? 50 * kMillisecond : kSecond);

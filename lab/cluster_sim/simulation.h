@@ -18,7 +18,6 @@ struct Options {
 
   // No tap has a fault, and settings change in bursts. Only a permission that takes new ties may open a gap.
   bool spares_taps = false;
-  bool allows_normalize = false;  // In those bursts. It is off until journal/bugs/N2520 is fixed.
 };
 
 // Runs a whole cluster under traffic, tampering and faults, and checks the promises. A seed always gives the

@@ -88,6 +88,8 @@ class SimPath {
   void add_neighbour(SimPath& neighbour) { neighbours_.push_back(&neighbour); }
 
   void set_mishaps(const Mishaps& mishaps) { settings_.mishaps = mishaps; }
+  // The witness at this place may be told that its function rewrites packets.
+  void set_tied(size_t place) { taps_[place].is_tied = true; }
 
   // The share of packets that each tap after the tagger loses, and counts.
   void set_overflow(double share) { overflow_ = share; }
@@ -120,6 +122,7 @@ class SimPath {
     std::string packet_address;
     std::multimap<std::pair<tap::Side, uint32_t>, Flight> inside;  // By fingerprint, oldest first.
     size_t unread = 0;                                             // In a paused passive tap's ring.
+    bool is_tied = false;
   };
 
   // From one place to a later one: the next, unless a function has been taken out.

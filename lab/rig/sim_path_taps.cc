@@ -109,8 +109,9 @@ void SimPath::watch(size_t place, Side side, const Flight& flight) {
       history_.allowances.back().forgery = *flight.injection;
   };
   // A tie needs a packet to be logged before it leaves, as one ring sees to.
-  const bool is_tied = side == Side::kIn && place <= functions_.size() &&
-                       layout_.functions[place - 1].translation != Translation::kNone;
+  const bool is_tied =
+      side == Side::kIn && place <= functions_.size() &&
+      (taps_[place].is_tied || layout_.functions[place - 1].translation != Translation::kNone);
   mishaps_.chance(kLoggedLateShare) && !is_tied
       ? world_.after(static_cast<Nanos>(mishaps_.below(kMostLoggedLate)), log)
       : log();
