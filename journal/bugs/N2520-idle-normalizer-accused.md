@@ -13,5 +13,6 @@ A real witness has one ring for both sides, which it reads in the order of time,
 The simulator already kept that order at a function that translates, but not at one that got `normalize` later. Our guess of a wrongly learned offset was wrong.
 
 **Fix.** It keeps the order there too. The bursts of changes now always include `normalize`, which they had left out.
+That left 3 of 400 seeds, in which the audit did not know that bare acknowledgements which differ only in their IP ids are copies to such a function. It now treats them as it does behind a NAT that renumbers.
 
 **Test.** `Simulations.N2520_*`. All five seeds failed before.

@@ -20,7 +20,7 @@ struct History {
     Nanos last_seen = 0;  // When it last reached a tap.
     uint8_t last_place = 0;
     bool blocked = false;
-    bool renumbered = false;  // It has only its IP id to be known by, and the firewall replaces that.
+    bool renumbered = false;  // It has only its IP id to be known by, and a function may replace that.
     bool lost_by_tap = false;
     bool unlogged = false;  // It passed a tap that did not log it.
   };

@@ -94,7 +94,8 @@ void SimPath::send(const Offer& offer, uint32_t serial, std::optional<Tamper> ta
   history_.packets.push_back({offer.connection(), tag, serial});
   history_.packets.back().unlogged = bypasses;
   history_.packets.back().renumbered =
-      std::ranges::count(layout_.functions, Translation::kEverything, &FunctionSettings::translation) > 0 &&
+      (std::ranges::count(layout_.functions, Translation::kEverything, &FunctionSettings::translation) > 0 ||
+       std::ranges::any_of(taps_, &Place::is_tied)) &&
       packet::Shape(packet::parse(Bytes(flight.datagram).subspan(packet::kVxlanSize))).size == 0;
   if (bypasses) return enter_link({0, 1}, std::move(flight));
   enter_tap(0, tap::Side::kIn, std::move(flight));

@@ -88,7 +88,7 @@ class SimPath {
   void add_neighbour(SimPath& neighbour) { neighbours_.push_back(&neighbour); }
 
   void set_mishaps(const Mishaps& mishaps) { settings_.mishaps = mishaps; }
-  // The witness at this place may be told that its function rewrites packets.
+  // The witness at this place may be told that its function has `normalize`.
   void set_tied(size_t place) { taps_[place].is_tied = true; }
 
   // The share of packets that each tap after the tagger loses, and counts.
