@@ -226,7 +226,7 @@ class SlowCpuGatesTest : public GatesTest {
                                {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}});
     const io::Descriptor program = load_other(steps);
     for (uint32_t handle = 1; handle <= filters; ++handle) {
-      const TcFilter filter{index_of("d"), Point::Direction::kRx, handle, 1};
+      const TcFilter filter{index_of("d"), Point::Direction::kRx, slow << 8 | handle, 1};
       ASSERT_TRUE(filter.add_clsact() && filter.attach(program.get()));
     }
   }
@@ -259,6 +259,40 @@ TEST_P(SlowCpuGatesTest, AHeldPacketDoesNotPassOneThatIsStillInABacklog) {
     send({2, 1});
     ASSERT_NO_FATAL_FAILURE(expect_all_in_order());
     ASSERT_TRUE(read_at[sent - 2] <= read_at[sent - 1]);
+  }
+}
+
+// A spell has many plugs. Whoever adds to its queue while one is overdue runs the queue, and gets its timer.
+TEST_P(SlowCpuGatesTest, N2581_AConnectionThatJoinsALateCpusQueueAndComesBackStaysInOrder) {
+  if (CPU_COUNT(&all_cpus) < 2) GTEST_SKIP() << "it needs two CPUs";
+  add_bridge_and_cable();
+  start({{1, {}}, {2, {}}});
+  const int first = sched_getcpu();
+  move_to(first);
+  const int second = other_cpu();
+  slow_down(first, 2);
+  slow_down(second, 3);
+  for (int round = 0; round < 3; ++round) {
+    watcher->gates()->set_schedule(1, kLong);
+    send_until_one_waits();
+    move_to(second);
+    std::atomic<bool> is_busy = false;
+    offered[2].push_back(sent);
+    std::thread other([&, number = sent++] {
+      move_to(first);
+      is_busy = true;
+      ::send(sender.get(), datagram(2, number).data(), kDatagramSize, 0);
+    });
+    while (!is_busy) std::this_thread::yield();
+    for (int i = 0; i < 3; ++i) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(2));
+      send();
+    }
+    other.join();
+    move_to(first);
+    wait_until([&] { return read_at.size() + 3 >= sent; });
+    send();
+    ASSERT_NO_FATAL_FAILURE(expect_all_in_order());
   }
 }
 

@@ -123,6 +123,12 @@ struct SlotGate {
   timing::Schedule schedules[2];
 };
 
+struct Plug {
+  __u32 due = 0;     // The low bits of the time at which it leaves.
+  __u32 behind = 0;  // The ticket of the last frame before it.
+};
+inline constexpr __u32 kKnownPlugs = 128;
+
 // One CPU takes a queue for one chain, from the start of a spell until its frames are through that CPU's
 // backlog. Each entry has a ticket, and these wrap around.
 struct Queue {
@@ -133,7 +139,9 @@ struct Queue {
   __u64 takes = 0;
   __u64 empty_at = 0;  // When it was first found overdue with nothing in it.
   __u64 owed = 0;      // The sum of the seals of the frames that have not come back.
-  __u32 cpu = 0;
+  __u32 cpu = 0;       // That has its timer.
+  __u32 joiner = 0;    // The last other CPU to add to it.
+  __u32 unused = 0;
   __u32 slot = 0;
   __u32 other = 0;   // Unless it is kNoSlot, the queue is for a trunk's frames that are of both.
   __u32 mixed = 0;   // It has frames of chains that are mixing.
@@ -148,6 +156,10 @@ struct Queue {
   __u32 shares_out = 0;
   __u32 flushed = 0;  // Its spell has been ended early.
   __u32 seeded = 0;   // The entries that the last seed became.
+
+  __u32 plugs_in = 0;
+  __u32 plugs_out = 0;
+  Plug plugs[kKnownPlugs];  // The last ones, by their count.
 };
 
 // Where this kernel keeps what no helper tells, in bytes. 0 if it has no such field.

@@ -48,9 +48,9 @@ inline constexpr __u64 kLongestHold = 260'000'000;
 inline constexpr __u64 kOverdue = 100'000'000;
 inline constexpr __u64 kPatience = 10'000'000'000;
 
-// A CPU adds to another's queue only while that stays shut for this long, since whoever adds to an open queue
-// also sends its frames on. It waits for that queue until it is overdue by kLongestWait, or by
-// kLongestDeadlock if the other CPU waits too.
+// A CPU adds to another's queue only while nothing can leave that for this long, since whoever adds to a
+// queue also runs it. It waits for that queue until it is overdue by kLongestWait, or by kLongestDeadlock if
+// the other CPU waits too.
 inline constexpr __u64 kSurelyShut = 100'000;
 inline constexpr __u64 kLongestWait = 50'000'000;
 inline constexpr __u64 kLongestDeadlock = 2'000'000;
@@ -151,11 +151,22 @@ extern "C" __attribute__((noinline)) int flush(__sk_buff* frame, __u32 number) {
   return 0;
 }
 
+// Whether a plug is at the queue's head, and stays there for now.
+CW_INLINE bool is_surely_shut(const Queue& queue) {
+  const __u32 gone = current(queue.plugs_out);
+  if (current(queue.flushed) != 0 || current(queue.plugs_in) - gone - 1 >= kKnownPlugs) return false;
+  const Plug& head = queue.plugs[gone % kKnownPlugs];
+  return !is_after(queue, current(head.behind), current(queue.out)) &&
+         static_cast<__s32>(current(head.due) - read_clock() - kSurelyShut) > 0;
+}
+
 struct Wait {
   HoldState* state;
   Queue* queue;
   __u32 ticket;
   __u32 cpu;
+  __u32 has_room;  // The queue has, for the frame.
+  __u32 joins = 0;
 };
 
 CW_INLINE void set_waiting(HoldState& state, __u32 cpu, bool waiting) {
@@ -172,6 +183,10 @@ static long wait_a_moment([[maybe_unused]] __u32 index, Wait* wait) {
   if (!is_after(queue, wait->ticket, current(queue.cleared)) ||
       read_clock() > later(current(queue.opens), current(queue.moved_at)) + longest)
     return 1;
+  if (wait->has_room != 0 && is_surely_shut(queue)) {
+    wait->joins = 1;
+    return 1;
+  }
   if (current(owner_waits) == 0 || current(queue.out) != current(queue.cleared)) return 0;
   set_waiting(*wait->state, wait->cpu, false);
   if (current(owner_waits) != 0) return 1;
@@ -192,20 +207,24 @@ extern "C" __attribute__((noinline)) __u32 follow_other_cpu(__sk_buff* frame, __
   if (queue == nullptr || queue->cpu == cpu || now >= queue->taken_until ||
       !is_after(*queue, place.ticket, current(queue->cleared)))
     return kNoQueue;
-  if (now + kSurelyShut < current(queue->opens) &&
-      !is_full(*queue, queue_limit(is_for_tx(place.queue)) / 2, burst))
+  const bool has_room = !is_full(*queue, queue_limit(is_for_tx(place.queue)) / 2, burst);
+  const auto join = [&]() __attribute__((always_inline)) {
+    queue->joiner = cpu;
     return place.queue;
+  };
+  if (has_room && is_surely_shut(*queue)) return join();
 
-  Wait wait{state, queue, place.ticket, cpu};
+  Wait wait{state, queue, place.ticket, cpu, has_room};
   set_waiting(*state, cpu, true);
   call(BPF_FUNC_loop, 1 << 23, wait_a_moment, &wait, 0);
   const bool is_deadlocked = current(state->cpus[current(queue->cpu) % kMaxCpus].waiting) != 0;
   set_waiting(*state, cpu, false);
+  if (wait.joins != 0) return join();
   if (is_deadlocked && queue->out != queue->cleared &&
       is_after(*queue, place.ticket, current(queue->cleared)))
     note_harm(queue->slot, Obstacle::kOvertaken, read_clock());
   if (!is_after(*queue, place.ticket, current(queue->out))) return kNoQueue;
-  queue->cpu = cpu;
+  queue->cpu = queue->joiner = cpu;
   flush(frame, place.queue);
   return place.queue;
 }
@@ -256,9 +275,10 @@ static long try_to_take(__u32 index, Search* search) {
   if (__atomic_exchange_n(&queue->owed, 0, __ATOMIC_SEQ_CST) != 0) search->cheated = queue->slot;
   queue->out = queue->cleared = queue->last_plug = queue->in;
   queue->shares_out = queue->shares_in;
+  queue->plugs_out = queue->plugs_in;
   queue->opens = queue->flushed = queue->mixed = 0;
   queue->moved_at = passage.time;
-  queue->cpu = this_cpu();
+  queue->cpu = queue->joiner = this_cpu();
   queue->slot = passage.slot;
   queue->other = passage.other;
   ++queue->takes;
@@ -298,9 +318,9 @@ extern "C" __attribute__((noinline)) int plug(__sk_buff* frame, __u32 number, __
   const __u64 from = later(queue->spent_at, read_clock() - kBucketTime);
   if (opens <= from) return 0;
   const __u32 time = (opens - from + kPlugTime - 1) / kPlugTime * kPlugTime;
+  queue->spent_at = from;
   if (!send_seed(frame, *state, *queue, {Label::kPlugSeed, number, 0, time})) return 0;
   queue->last_plug = queue->in;
-  queue->spent_at = from + time;
   queue->opens = opens;
   queue->taken_until = opens + kPatience;
   if (is_keeping(number) == 0) {

@@ -139,6 +139,14 @@ extern "C" __attribute__((noinline)) int count_out(__sk_buff* frame) {
   return 0;
 }
 
+// A CPU that stalled as it joined the queue may have let the plug go. It then has the queue's timer.
+CW_INLINE void count_plug_out(const Label& label) {
+  Queue* queue = queue_at(label.queue);
+  if (queue == nullptr || label.ticket != static_cast<__u32>(queue->takes)) return;
+  if (queue->joiner == this_cpu()) queue->cpu = queue->joiner;
+  __sync_fetch_and_add(&queue->plugs_out, 1);
+}
+
 // Its programs run even while it is down or has no carrier, but a mirred action would drop what it sends
 // there.
 CW_INLINE bool is_hub_up(__sk_buff* seed, const HoldState& state) {
@@ -161,6 +169,7 @@ CW_INLINE int sort_at_hub(__sk_buff* frame) {
       if (is_hub_up(frame, *state)) use_seed(frame);
       return TC_ACT_STOLEN;
     case Label::kJunk:
+      if (has_left && frame->len < kShortestFrame) count_plug_out(label);
       return has_left ? TC_ACT_STOLEN : TC_ACT_UNSPEC;
     case Label::kReceived:
       return queue_received(frame, *state);

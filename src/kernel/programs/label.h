@@ -22,7 +22,7 @@ struct Label {
 
   Kind kind = kStranger;
   __u32 queue = 0;
-  __u32 ticket = 0;
+  __u32 ticket = 0;  // Junk has its queue's `takes`.
   __u32 amount = 0;  // A frame's, or its twin's: the queue's `shares_in`.
   __u32 interface = 0;
   __u32 merged = 0;  // The frame was, so its queue may have cut it.

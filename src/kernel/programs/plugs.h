@@ -83,6 +83,10 @@ static long sow_plug(__u32 index, Sowing* sowing) {
     if (size == kPlugSizes - 1 || sowing->time % plug_time(size + 1) != 0) {
       if (sow(index, sowing) != 0) return 1;
       sowing->time -= plug_time(size);
+      Queue& queue = *sowing->queue;
+      queue.spent_at += plug_time(size);
+      queue.plugs[queue.plugs_in % kKnownPlugs] = {static_cast<__u32>(queue.spent_at), queue.in};
+      __sync_fetch_and_add(&queue.plugs_in, 1);
       return 0;
     }
   }
@@ -96,7 +100,7 @@ extern "C" __attribute__((noinline)) int use_seed(__sk_buff* seed) {
   const Label label = label_of(seed, *state);
   Queue* queue = queue_at(label.queue);
   if (queue == nullptr) return 0;
-  put_label(seed, *state, {Label::kJunk, label.queue});
+  put_label(seed, *state, {Label::kJunk, label.queue, static_cast<__u32>(queue->takes)});
   Sowing sowing{seed, queue, is_for_tx(label.queue) ? device_of(label.queue) : kHubDevice, 0};
   const bool trimmed = trim(seed) != 0;
   if (label.kind == Label::kFillerSeed) {
