@@ -10,7 +10,7 @@ All read `drop` at the function. Two runs with `carries = "none"` lost nothing. 
 
 **Cause.** A spell's frames leave at once, and their number took no account of the queue.
 
-**Mended in part.** That case passes: a spell now [fits the queues of the tagger's network namespace](../fitting-spells-to-queues.md) (`HarmTest.N2323_*`, `RoomTest.N2323_*`).
+**Mended in part.** That case passes: a spell now [fits the queues of the tagger's network namespace](../fitting-spells-to-queues.md) (`ShaperHarmTest.N2323_*`, `RoomTest.N2323_*`).
 
 **Cost.** One short queue shortens the spells of all that host's chains.
 

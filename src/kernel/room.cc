@@ -28,6 +28,32 @@ struct Capacity {
   uint64_t bytes = UINT64_MAX;
 };
 
+// How a shaper counts a packet's length.
+struct Tariff {
+  // ATM carries it in cells, of which the last may be all but empty.
+  static constexpr uint32_t kCell = 53;
+  static constexpr uint32_t kInCell = 48;
+
+  void add(int more, uint32_t least, uint32_t link_layer) {
+    const bool has_cells = (link_layer & TC_LINKLAYER_MASK) == TC_LINKLAYER_ATM;
+    overhead += std::max(more, 0) + least + (has_cells ? kInCell - 1 : 0);
+    if (has_cells) factor *= double{kCell} / kInCell;
+  }
+
+  uint32_t overhead = 0;
+  double factor = 1;
+};
+
+Tariff tariff_of(const std::string& kind, Bytes discipline) {
+  Tariff tariff;
+  if (const auto table = number_in<tc_sizespec>(value_in(discipline, TCA_STAB), TCA_STAB_BASE))
+    tariff.add(table->overhead, table->mpu, table->linklayer);
+  const Bytes options = kind == "tbf" ? value_in(discipline, TCA_OPTIONS) : Bytes();
+  if (const auto bucket = number_in<tc_tbf_qopt>(options, TCA_TBF_PARMS))
+    tariff.add(bucket->rate.overhead, bucket->rate.mpu, bucket->rate.linklayer);
+  return tariff;
+}
+
 // A veth receives through a ring if it has GRO or XDP, and its peer does not leave segmentation to it
 // (veth_xmit). Only one end may be in sight, so a sign at either will do.
 Capacity of_link(Bytes link) {
@@ -103,16 +129,24 @@ HostRoom find_room(Nanos longest_hold) {
   // A token bucket may cut a merged frame before its inner queue gets it.
   std::multimap<int, Capacity> queues;
   std::set<int> cutting;
+  std::map<int, Tariff> dearest;
   std::ignore = Netlink(RTM_GETQDISC, NLM_F_DUMP, tcmsg{}).send("list queues", [&](Bytes message) {
     const int interface = load<tcmsg>(message.data()).tcm_ifindex;
     if (!names.contains(interface)) return;
     const Bytes discipline = message.subspan(sizeof(tcmsg));
     const std::string kind = text_in(discipline, TCA_KIND);
     if (kind == "tbf") cutting.insert(interface);
+    const Tariff tariff = tariff_of(kind, discipline);
+    Tariff& most = dearest[interface];
+    most = {std::max(most.overhead, tariff.overhead), std::max(most.factor, tariff.factor)};
     queues.emplace(interface, of_discipline(kind, value_in(discipline, TCA_OPTIONS), longest_hold));
   });
   for (auto& [interface, capacity] : queues) {
     if (cutting.contains(interface)) capacity.packets = capacity.frames;
+    if (capacity.bytes != UINT64_MAX) {
+      capacity.bytes = static_cast<double>(capacity.bytes) / dearest.at(interface).factor;
+      room.overhead = std::max(room.overhead, dearest.at(interface).overhead);
+    }
     fit(names.at(interface), capacity);
   }
 

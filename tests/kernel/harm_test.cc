@@ -164,18 +164,30 @@ TEST_P(HarmTest, N2320_ASpellsQueuesOnSeveralCpusShareOneLimit) {
   EXPECT_GT(stats().flushes, 0);
 }
 
-// The shaper keeps up with the sender, but takes only about 30 of its frames at once.
-TEST_P(HarmTest, N2323_WhatASpellLetsGoFitsAShapersShortQueue) {
-  add_bridge_and_cable();
-  OwnNetwork::run("tc qdisc add dev c root tbf rate 20mbit burst 2000 limit 2500");
-  start({{1, kLong}});
-  while (stats().flushes == 0) {
-    watcher->gates()->set_schedule(1, kLong);
-    send_until_one_waits();
-    for (uint32_t i = 0; i < kMostPackets && stats().flushes == 0; ++i) send_slowly(1);
-    ASSERT_EQ(queue_drops().at(index_of("c")), 0);
-    ASSERT_NO_FATAL_FAILURE(wait_until([&] { return read_at.size() == sent; }));
+class ShaperHarmTest : public HarmTest {
+ protected:
+  // The shaper keeps up with the sender, but takes only a few dozen of its packets at once.
+  void expect_a_spell_to_fit(const std::string& shaper) {
+    add_bridge_and_cable();
+    OwnNetwork::run("tc qdisc add dev c root " + shaper);
+    start({{1, kLong}});
+    while (stats().flushes == 0) {
+      watcher->gates()->set_schedule(1, kLong);
+      send_until_one_waits();
+      for (uint32_t i = 0; i < kMostPackets && stats().flushes == 0; ++i) send_slowly(1);
+      ASSERT_EQ(queue_drops().at(index_of("c")), 0);
+      ASSERT_NO_FATAL_FAILURE(wait_until([&] { return read_at.size() == sent; }));
+    }
   }
+};
+INSTANTIATE_TEST_SUITE_P(Points, ShaperHarmTest, testing::Values("b:rx", "a:tx"));
+
+TEST_P(ShaperHarmTest, N2323_WhatASpellLetsGoFitsAShortQueue) {
+  expect_a_spell_to_fit("tbf rate 20mbit burst 2000 limit 2500");
+}
+
+TEST_P(ShaperHarmTest, N2763_ItFitsOneThatCountsEachPacketsOverhead) {
+  expect_a_spell_to_fit("stab linklayer atm overhead 300 tbf rate 60mbit burst 6000 limit 7500");
 }
 
 // Only a kernel before 6.5 can fail this.

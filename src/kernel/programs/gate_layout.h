@@ -39,6 +39,7 @@ struct Room {
   __u32 packets = 500;  // On the wire.
   __u32 frames = 500;
   __u32 bytes = ~0U;
+  __u32 overhead = 0;  // The bytes that each wire packet counts for beyond its own.
 
   bool operator==(const Room&) const = default;
 };
@@ -205,6 +206,7 @@ struct HoldState {
   __u32 secret = 0;       // Marks what the programs send to the tagger's devices.
   Room room;
   KernelFields fields;
+  __u32 unused = 0;
 
   __u64 taken[2] = {};   // A bit for each queue that may be taken.
   __u32 needed[2] = {};  // The most that were wanted at once.

@@ -83,7 +83,9 @@ extern "C" __attribute__((noinline)) __u32 share_of(__sk_buff* frame, const Pass
   };
   const Room room = state->room;
   const __u32 packets = passage->mixing != 0 || room.packets < kMostPackets ? room.packets : kMostPackets;
-  return later(share(passage->packets, packets), later(share(1, room.frames), share(frame->len, room.bytes)));
+  constexpr __u32 kHeaders = 66;  // Of TCP. A merged frame has them only once.
+  const __u64 bytes = frame->len + __u64{passage->packets} * (room.overhead + kHeaders) - kHeaders;
+  return later(share(passage->packets, packets), later(share(1, room.frames), share(bytes, room.bytes)));
 }
 
 struct Burst {
