@@ -37,3 +37,16 @@ class Played(Chain):
             time.sleep(max(0, start + at - time.time()))
             step() if callable(step) else self.take(step, ("tagger", 1, "i"))
         return start
+
+
+class BothWays(Played):
+    """Every tap has a way back too, on the devices of number 2."""
+
+    def toml(self):
+        text = super().toml()
+        for stage in self.stages:
+            self.wire(stage, 2)
+            for side in "io":
+                forward = f'"{self.device(stage, 1, side)}:rx"'
+                text = text.replace(forward, f'{forward}, "{self.device(stage, 2, side)}:rx back"')
+        return text

@@ -7,20 +7,9 @@ queue of 600 ms, and loses and reorders nothing. With `--control` the way forwar
 # Open: N2805
 # Shows: by timing
 from harness import CONTROL, Cluster, main, show, told, udp
-from played import EXIT, Played, port_of
+from played import EXIT, BothWays, port_of
 
 BACK_IN, BACK_OUT = ("tagger", 2, "i"), ("exit", 2, "i")
-
-
-class BothWays(Played):
-    def toml(self):
-        text = super().toml()
-        for stage in self.stages:
-            self.wire(stage, 2)
-            for side in "io":
-                forward = f'"{self.device(stage, 1, side)}:rx"'
-                text = text.replace(forward, f'{forward}, "{self.device(stage, 2, side)}:rx back"')
-        return text
 
 
 def play(web, frame):
