@@ -13,16 +13,17 @@ from harness import thread
 PORT = 9443
 
 
-def subscribe(cluster, tenant, token, scheme):
+def subscribe(cluster, tenant, token, scheme, host="127.0.0.1"):
     """Adds a destination, and returns the TLS context for its receiver."""
     key, certificate = cluster.path("receiver.key"), cluster.path("receiver.pem")
     new = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=receiver"
-    words = [*new.split(), "-addext", "subjectAltName=IP:127.0.0.1", "-keyout", key, "-out", certificate]
+    names = "subjectAltName=IP:127.0.0.1,DNS:hooks.test"
+    words = [*new.split(), "-addext", names, "-keyout", key, "-out", certificate]
     subprocess.run(words, check=True, capture_output=True)
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(certificate, key)
-    cluster.run("push", "allow", tenant, "127.0.0.1")
-    url = f"{scheme}://127.0.0.1:{PORT}"
+    cluster.run("push", "allow", tenant, "127.0.0.1", "::1", "hooks.test")
+    url = f"{scheme}://{host}:{PORT}"
     code, _, said = cluster.cli(token, "push", "add", "pager", url, "--receiver-ca", certificate)
     assert code == 0, said
     return context
@@ -57,7 +58,7 @@ class Syslog:
 class Webhook:
     """Takes `rate` requests in each second, and answers the rest with 429."""
 
-    def __init__(self, cluster, tenant, token, rate):
+    def __init__(self, cluster, tenant, token, rate, host="127.0.0.1"):
         got = self.got = []
 
         class Handler(http.server.BaseHTTPRequestHandler):
@@ -72,7 +73,7 @@ class Webhook:
 
         server = http.server.ThreadingHTTPServer(("127.0.0.1", PORT), Handler)
         server.handle_error = lambda *_: None
-        server.socket = subscribe(cluster, tenant, token, "https").wrap_socket(server.socket, server_side=True)
+        server.socket = subscribe(cluster, tenant, token, "https", host).wrap_socket(server.socket, server_side=True)
         thread(server.serve_forever)
 
 
