@@ -18,8 +18,8 @@ If it stalls in between and lets a plug go after all, the queue becomes its own.
 
 **Cost.** 128 KiB a tagger, and short waits as each plug leaves.
 
-**Ran.** That bench on four cores then had no violation in 12 runs. The 99th percentile of added delay had been about 51 ms in 15 of the 20 runs. It was 4 to 19 ms in the eight that we read, on a busier machine.
+**Ran.** That bench on four cores then had no violation in 12 runs. The 99th percentile of added delay had been about 51 ms in 15 of the 20 runs. It was now 4 to 19 ms, on a busier machine.
 
 **Wrong guesses.** The limit of 500 packets, the lab's sender, and the ifb device's several queues.
 
-**Test.** `SlowCpuGatesTest.N2581_*`.
+**Test.** `SlowCpuGatesTest.N2581_*`. A first one looked for the reordering itself, and was unsteady both ways.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <gmock/gmock.h>
+#include <linux/filter.h>
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
 #include <net/if.h>
@@ -50,6 +51,17 @@ class Wire {
     const int on = 1;
     setsockopt(socket_.get(), SOL_PACKET, PACKET_IGNORE_OUTGOING, &on, sizeof on);
     EXPECT_EQ(bind(socket_.get(), reinterpret_cast<const sockaddr*>(&all), sizeof all), 0);
+  }
+
+  // Only those that come by this CPU.
+  Wire(const char* interface, uint32_t cpu) : Wire(interface) {
+    std::array<sock_filter, 4> steps{
+        {{BPF_LD | BPF_W | BPF_ABS, 0, 0, static_cast<uint32_t>(SKF_AD_OFF + SKF_AD_CPU)},
+         {BPF_JMP | BPF_JEQ | BPF_K, 0, 1, cpu},
+         {BPF_RET | BPF_K, 0, 0, UINT16_MAX},
+         {BPF_RET | BPF_K, 0, 0, 0}}};
+    const sock_fprog filter{steps.size(), steps.data()};
+    EXPECT_EQ(setsockopt(socket_.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
   }
 
   std::optional<Packet> next() {

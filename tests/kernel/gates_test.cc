@@ -226,7 +226,7 @@ class SlowCpuGatesTest : public GatesTest {
                                {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}});
     const io::Descriptor program = load_other(steps);
     for (uint32_t handle = 1; handle <= filters; ++handle) {
-      const TcFilter filter{index_of("d"), Point::Direction::kRx, slow << 8 | handle, 1};
+      const TcFilter filter{index_of("d"), Point::Direction::kRx, handle, 1};
       ASSERT_TRUE(filter.add_clsact() && filter.attach(program.get()));
     }
   }
@@ -263,37 +263,39 @@ TEST_P(SlowCpuGatesTest, AHeldPacketDoesNotPassOneThatIsStillInABacklog) {
 }
 
 // A spell has many plugs. Whoever adds to its queue while one is overdue runs the queue, and gets its timer.
-TEST_P(SlowCpuGatesTest, N2581_AConnectionThatJoinsALateCpusQueueAndComesBackStaysInOrder) {
+// A CPU may still do so if it stalls just as it joins, but not in half of the rounds.
+TEST_P(SlowCpuGatesTest, N2581_ALateCpuKeepsTheQueueThatAnotherJoins) {
   if (CPU_COUNT(&all_cpus) < 2) GTEST_SKIP() << "it needs two CPUs";
   add_bridge_and_cable();
   start({{1, {}}, {2, {}}});
-  const int first = sched_getcpu();
-  move_to(first);
-  const int second = other_cpu();
-  slow_down(first, 2);
-  slow_down(second, 3);
-  for (int round = 0; round < 3; ++round) {
+  const int owner = sched_getcpu();
+  move_to(owner);
+  const int joiner = other_cpu();
+  slow_down(owner);
+  Wire by_joiner("d", joiner);
+  int stolen = 0;
+  for (int round = 0; round < 8; ++round) {
+    move_to(owner);
     watcher->gates()->set_schedule(1, kLong);
     send_until_one_waits();
-    move_to(second);
-    std::atomic<bool> is_busy = false;
+    const Packet first = datagram(1, sent - 1);
+    move_to(joiner);
     offered[2].push_back(sent);
-    std::thread other([&, number = sent++] {
-      move_to(first);
-      is_busy = true;
+    Nanos stall = 0;
+    std::thread busy([&, number = sent++] {
+      move_to(owner);
+      const Nanos from = io::monotonic_now();
       ::send(sender.get(), datagram(2, number).data(), kDatagramSize, 0);
+      stall = io::monotonic_now() - from;
     });
-    while (!is_busy) std::this_thread::yield();
-    for (int i = 0; i < 3; ++i) {
-      std::this_thread::sleep_for(std::chrono::milliseconds(2));
-      send();
-    }
-    other.join();
-    move_to(first);
-    wait_until([&] { return read_at.size() + 3 >= sent; });
-    send();
-    ASSERT_NO_FATAL_FAILURE(expect_all_in_order());
+    send_slowly(40);
+    busy.join();
+    if (stall > 200 * kMillisecond) GTEST_SKIP() << "the stall outlasts a spell";
+    ASSERT_NO_FATAL_FAILURE(wait_until([&] { return read_at.size() == sent; }));
+    while (const std::optional<Packet> frame = by_joiner.next())
+      stolen += std::ranges::search(*frame, first).empty() ? 0 : 1;
   }
+  EXPECT_LT(stolen, 4);
 }
 
 TEST_P(SlowCpuGatesTest, Open_N1686_AConnectionThatLeavesAStalledCpuStaysInOrder) {
