@@ -34,19 +34,21 @@ void KernelShedding::obey(std::span<const tap::ShedOrder> orders, kernel::Watche
   }
 }
 
-void KernelShedding::look(kernel::Watcher& watcher, kernel::Sink& sink, Nanos now) {
+void KernelShedding::look(kernel::Watcher& watcher, bool drained, kernel::Sink& sink, Nanos now) {
+  has_caught_up_ |= drained;
   // A packet that only some points have logged costs its verifier many times the usual, so this does not
   // wait.
   if (const uint64_t additions = board_.additions(); std::exchange(additions_, additions) != additions) {
     for (const ChainId id : board_.read(now)) watcher.set_shed(id, true);
   }
   if (!shedder_.is_due(now)) return;
+  const bool keeps_up = std::exchange(has_caught_up_, drained);
   const std::set<ChainId> posted = board_.read(now);
   std::vector<tap::Shedder::Load> loads;
   for (const auto& [id, packets, missed, through] : watcher.take_traffic()) {
     const Chain& chain = chains_[id];
     loads.push_back({id, chain.tenant, packets, missed, through,
-                     std::clamp<Nanos>(now - through, 0, kLongestLag),
+                     keeps_up ? 0 : std::clamp<Nanos>(now - through, 0, kLongestLag),
                      now < chain.ordered_until || posted.contains(id)});
   }
   const size_t before = shedder_.shed().size();

@@ -40,8 +40,9 @@ class KernelShedding {
 
   void obey(std::span<const tap::ShedOrder> orders, kernel::Watcher& watcher, Nanos now);
 
-  // Call it after each drain. For each chain that it sheds by itself, `sink` gets a kOverloaded lapse.
-  void look(kernel::Watcher& watcher, kernel::Sink& sink, Nanos now);
+  // Call it after each drain, with what that returned. For each chain that it sheds by itself, `sink` gets a
+  // kOverloaded lapse.
+  void look(kernel::Watcher& watcher, bool drained, kernel::Sink& sink, Nanos now);
 
  private:
   struct Chain {
@@ -55,6 +56,8 @@ class KernelShedding {
   tap::Shedder shedder_{0.5, 3};
   ShedBoard& board_ = ShedBoard::of_this_process();
   uint64_t additions_ = 0;  // The board's, when it was last obeyed.
+  // Since the shedder last looked. Whatever waits then has waited for the tap's nap, and that is no lag.
+  bool has_caught_up_ = true;
 };
 
 }  // namespace cw::node

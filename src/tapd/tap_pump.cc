@@ -151,7 +151,7 @@ void TapPump::watch_for_sleep() {
 
 bool TapPump::drain_ring() {
   const bool drained = watcher_->drain(*this);
-  shedding_.look(*watcher_, *this, io::monotonic_now());
+  shedding_.look(*watcher_, drained, *this, io::monotonic_now());
   if (kernel::Gates* gates = watcher_->gates()) {
     gates->hold_until(io::monotonic_now() + kernel::Gates::kLease);
     const kernel::Gates::News news = gates->take_news();

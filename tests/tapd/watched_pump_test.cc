@@ -164,6 +164,23 @@ TEST_F(WatchedPumpTest, AnOrderToShedEndsByItself) {
   EXPECT_THAT(logged, testing::Each(1));
 }
 
+// Each nap is longer than the last, so the oldest packet that it wakes to has waited ever longer.
+TEST_F(WatchedPumpTest, N2762_ATapThatCatchesUpAfterEachNapShedsNothing) {
+  start();
+  size_t sent = 0;
+  for (const int nap_ms : {150, 200, 250, 300, 350, 400}) {
+    const auto wakes = std::chrono::steady_clock::now() + std::chrono::milliseconds(nap_ms);
+    for (int i = 0; i < 40 * nap_ms; ++i, ++sent) {
+      for (const uint16_t port : {kEnters, kLeaves}) send(port, kernel::numbered_frame(sent));
+    }
+    std::this_thread::sleep_until(wakes);
+    while (!pump->turn().drained) {
+    }
+  }
+  pull_until_complete();
+  EXPECT_THAT(logged, testing::Each(sent));
+}
+
 TEST_F(WatchedPumpTest, ASuccessorsLogHasEveryPacketOnce) { expect_a_whole_handover(); }
 
 TEST_F(WatchedPumpTest, ASuccessorsLogHasEveryPacketOnceUnderClsact) {
