@@ -121,6 +121,12 @@ class Counter {
     for (const auto& [key, copies] : classes_) visit(copies.names, copies.size());
     for (const auto& [key, single] : singles_) visit(single.names, 1);
   }
+  void for_each_entry(const auto& visit) const {
+    for (const auto& [key, copies] : classes_) {
+      for (const Copies::Entry& entry : copies.entries) visit(copies.names, entry.id);
+    }
+    for (const auto& [key, single] : singles_) visit(single.names, single.id);
+  }
   std::array<const Recall*, 4> lists() const { return {&recall_, &expected_, &lost_, &displaced_}; }
   // Until then a packet that seems to pass may be an unlogged or forgotten twin, and the packet itself may
   // follow.

@@ -70,6 +70,11 @@ class Fates {
   };
   // Follows a sighting up to the tagger. Gives nothing while a hop on the way has yet to read it.
   std::optional<Origin> origin(Id id) const;
+  // Whether that leads to no tagger's packet. A tagger's packet among its copies is in doubt all the same.
+  bool is_junk(Id id) const {
+    const std::optional<Origin> found = origin(id);
+    return id != Id::kNone && found && !found->packet;
+  }
 
   // Its likeliest entry, while that is not settled.
   Id above(Id id) const;

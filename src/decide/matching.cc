@@ -150,8 +150,8 @@ Matching::Number Matching::add(const Half& half, News& news) {
   return number;
 }
 
-void Matching::pass_over(const Half& half) {
-  budgets_.add(half, News::kNewDeed);
+void Matching::pass_over(const Half& half, News news) {
+  budgets_.add(half, news);
   for (Nanos* to : {&forgotten_to_[half.extra], &forgotten_free_to_[half.extra]})
     *to = std::max(*to, half.to);
 }
@@ -232,6 +232,11 @@ Matching::Number Matching::find_twin(const Half& half) const {
     return other.budget == 0 && !other.paired && same_bytes(half, other);
   };
   return glance(half, is_twin);
+}
+
+bool Matching::has_free_twin(const Half& half) const {
+  int64_t work = kGlance;
+  return find(half, kFree, work, [](Number) { return true; }, true) != kNone;
 }
 
 Matching::Number Matching::find_plain_twin(const Half& half) const {

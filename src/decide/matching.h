@@ -27,8 +27,8 @@ class Matching {
 
   // Returns the half's number.
   Number add(const Half& half, News& news);
-  // As if it had been added as a deed by itself, and forgotten.
-  void pass_over(const Half& half);
+  // As if it had been added with this news, and forgotten.
+  void pass_over(const Half& half, News news);
   // Whether a forgotten half may fit it.
   bool is_near_forgotten(const Half& half) const;
   void for_each(const auto& visit) const {
@@ -51,6 +51,7 @@ class Matching {
 
   // One of the other kind that fits it, has the same bytes and is not paired. It looks at only a few.
   Number find_twin(const Half& half) const;
+  bool has_free_twin(const Half& half) const;  // One that has no mate.
   // Likewise, but none that is beside a gap.
   Number find_plain_twin(const Half& half) const;
   // Whether a half like it holds a gap's count only because the matching has given its twin another mate.

@@ -33,25 +33,25 @@ Kind Teller::kind_of(const Half& missing, const Half& extra) const {
 }
 
 // A gap's count is spent only by halves, so none is counted while that may pay for it.
-bool Teller::try_to_count(const Half& half) {
+bool Teller::try_to_count(Half half, bool may_have_other) {
   if ((half.near_gap && excuses_.can_pay(half)) || !floods_.is_one_of_many(half)) return false;
-  floods_.count(half, half.near_gap || half.may_be_late || half.is_echo || matching_.is_near_forgotten(half));
+  half.may_be_late |= half.was_lost;
+  bool is_sequel = half.near_gap || half.may_be_late || half.is_echo || matching_.is_near_forgotten(half);
+  if (!half.extra && !is_sequel) matching_.for_rivals(half, [&](const Half& /*rival*/) { is_sequel = true; });
+  half.lone &= !may_have_other;
+  floods_.count(half, is_sequel);
+  if (may_have_other) matching_.pass_over(half, is_sequel ? News::kUnproven : News::kNewDeed);
   return true;
 }
 
-// Whether it is missing, no tagger sent it, and nothing shows yet what became of it.
-bool Teller::is_lost_junk(const Half& half, const Fates& fates) const {
-  if (half.extra || half.entry == Id::kNone || half.paired || half.near_gap || !half.lone ||
-      std::ranges::count(chain_, Hop::kMirror, &Hop::kind) > 0)
-    return false;
-  const auto origin = fates.origin(half.entry);
-  bool is_alone = origin && !origin->packet && !origin->is_guess;
-  if (is_alone) matching_.for_rivals(half, [&](const Half& /*rival*/) { is_alone = false; });
-  return is_alone;
-}
-
 void Teller::add(Half half, Fates& fates) {
-  if (is_flooded(1) && is_lost_junk(half, fates) && try_to_count(half)) return matching_.pass_over(half);
+  const bool is_lost_junk = !half.extra && !half.paired && fates.is_junk(half.entry);
+  half.lone &= !is_lost_junk || !matching_.is_near_forgotten(half);  // It may have turned up among the counted.
+  if (is_lost_junk && !half.near_gap && is_flooded(1)) {
+    half.is_echo = chain_[half.hop].kind == Hop::kMirror;  // Its link's half may be among the counted.
+    // A named extra half needs its twin, or it would read as an injection.
+    if (!matching_.has_free_twin(half) && try_to_count(half, true)) return;
+  }
   const Id entry = std::exchange(half.entry, Id::kNone);
   News news{};
   const Number number = matching_.add(half, news);

@@ -23,8 +23,9 @@ class Teller {
 
   // Whether so many more halves would be too many to name.
   bool is_flooded(size_t more) const { return size() + more > most_named_; }
-  // In place of add(), for a half that has no other. Returns false if it must be added all the same.
-  bool try_to_count(const Half& half);
+  // In place of add(). If its other half may yet come, that will be a sequel. Returns false if it must be added
+  // all the same.
+  bool try_to_count(Half half, bool may_have_other);
   void for_each_half(const auto& visit) const { matching_.for_each(visit); }
 
   // Names an untold extra half after `suspect`, an entry that is not proven missing. Returns whether one
@@ -63,7 +64,6 @@ class Teller {
     Output& out;
   };
 
-  bool is_lost_junk(const Half& half, const Fates& fates) const;
   bool is_late_arrival(const Half& a, const Half& b) const;
   bool is_ready(const Half& half, Nanos now, std::span<const Outlook> hops) const;
   Number twin_of(Number number) const;

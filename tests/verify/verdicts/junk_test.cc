@@ -1,4 +1,6 @@
 // A flood of packets that the tagger never saw is told, and hides nothing.
+#include "base/verdict_text.h"
+#include "lab/check/findings.h"
 #include "tests/verify/verdicts/expect.h"
 #include "tests/verify/verdicts/played_chain.h"
 
@@ -24,7 +26,7 @@ class Junk : public testing::Test {
   void flood(int each_millisecond, Nanos time, uint16_t port = 7) {
     chain_.every(kMillisecond, time, [=, this] {
       for (int i = 0; i < each_millisecond; ++i)
-        chain_.deliver(kLink, PlayedChain::packet(kFirstJunk + junk_++, port));
+        chain_.deliver(link_, PlayedChain::packet(kFirstJunk + junk_++ / copies_, port));
     });
     chain_.send([](uint32_t nth) { return PlayedChain::packet(nth, kOwnPort); }, 2 * kMillisecond, time);
   }
@@ -51,7 +53,9 @@ class Junk : public testing::Test {
   }
 
   PlayedChain chain_;
+  size_t link_ = kLink;
   uint32_t junk_ = 0;
+  uint32_t copies_ = 1;  // Of each packet of junk.
 };
 
 TEST_F(Junk, H901_HidesNoDeed) {
@@ -66,7 +70,19 @@ TEST_F(Junk, H901_NorDoesItInTheTenantsOwnConnection) {
   expect_each_deed_once();
 }
 
-TEST_F(Junk, H901_NorDoesItIfALaterLinkDropsIt) {
+class CopiedJunk : public Junk, public testing::WithParamInterface<uint32_t> {
+ protected:
+  CopiedJunk() { copies_ = GetParam(); }
+};
+INSTANTIATE_TEST_SUITE_P(Copies, CopiedJunk, testing::Values(1, 2, 100));
+
+TEST_P(CopiedJunk, N2761_HidesNoDeed) {
+  tamper();
+  flood(50, 3 * kSecond);
+  expect_each_deed_once();
+}
+
+TEST_P(CopiedJunk, H901_N2761_NorDoesItIfALaterLinkDropsIt) {
   chain_.play = [](size_t hop, const Datagram& datagram) {
     const uint32_t serial = PlayedChain::serial(datagram);
     return serial == 1000 || (hop == PlayedChain::kLastLink && serial >= kFirstJunk);
@@ -76,6 +92,51 @@ TEST_F(Junk, H901_NorDoesItIfALaterLinkDropsIt) {
   EXPECT_EQ(found["drop tagger>firewall"], 1);
   EXPECT_EQ(found["inject ids>dpi"] + found["sequel inject ids>dpi"], junk_);
   EXPECT_EQ(found["drop dpi>exit"], junk_);
+}
+
+// The first link injects it, and the link after the firewall harms all of it.
+class HarmedJunk : public CopiedJunk {
+ protected:
+  void expect_all_told(Kind kind, const std::string& where, const std::function<void(Datagram)>& harm) {
+    chain_.play = [&](size_t hop, const Datagram& datagram) {
+      const uint32_t serial = PlayedChain::serial(datagram);
+      if (hop == 2 && serial >= kFirstJunk) return harm(datagram), true;
+      return hop == PlayedChain::kLastLink && serial == 1000;
+    };
+    link_ = 0;
+    service().limit_memory(96 << 20);
+    flood(20, 5 * kSecond);
+    chain_.findings();
+    PlayedChain::Counts told;
+    for (const Verdict& verdict : chain_.saved().verdicts) {
+      for (const Finding& found : verdict.findings) {
+        const uint32_t all = found.packets + found.sequels;
+        const bool is_junk = allows(found, Kind::kInject, "tagger>firewall");
+        const bool is_drop = states(found, Kind::kDrop, "dpi>exit");
+        told[allows(found, kind, where) ? "harm" : is_junk ? "junk" : is_drop ? "drop" : format_line("", verdict, false)] += all;
+        told["deeds"] += found.packets;
+      }
+    }
+    EXPECT_THAT(told, ElementsAre(Pair("deeds", testing::Le(2 * junk_ + 1)), Pair("drop", 1),
+                                  Pair("harm", testing::Ge(junk_)), Pair("junk", junk_)));
+    EXPECT_EQ(service().stats().backlogs_skipped, 0);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Copies, HarmedJunk, testing::Values(1, 100));
+
+TEST_P(HarmedJunk, N2921_HidesNoDropIfItIsAltered) {
+  expect_all_told(Kind::kModify, "firewall>ids", [this](Datagram datagram) {
+    alter_frame(datagram);
+    chain_.deliver(2, std::move(datagram));
+  });
+}
+
+TEST_P(HarmedJunk, N2921_HidesNoDropIfItIsLedRound) {
+  expect_all_told(Kind::kReroute, "ids", [this](Datagram datagram) { chain_.deliver(kLink, std::move(datagram)); });
+}
+
+TEST_P(HarmedJunk, N2921_HidesNoDropIfItIsHeldTooLong) {
+  expect_all_told(Kind::kDrop, "firewall>ids", [this](Datagram datagram) { chain_.deliver(2, std::move(datagram), kSecond); });
 }
 
 TEST_F(Junk, N2760_LeavesNoBlockVouchedForThatItMayHoldAForgeryOf) {
