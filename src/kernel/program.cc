@@ -33,7 +33,7 @@ Result<Program> Program::load(std::string_view name) {
   Program program;
   program.object_.reset(bpf_object__open_mem(bytes.data(), bytes.size(), nullptr), bpf_object__close);
   bpf_object* object = program.object_.get();
-  const io::Descriptor pattern = make_banks(1);
+  const io::Descriptor pattern = make_bank();
   if (object != nullptr && pattern.get() >= 0 &&
       bpf_map__set_inner_map_fd(bpf_object__find_map_by_name(object, "memories"), pattern.get()) == 0 &&
       bpf_map__set_max_entries(bpf_object__find_map_by_name(object, "lanes"), libbpf_num_possible_cpus()) ==
@@ -65,11 +65,11 @@ void Program::expect(Kept sort) const {
   bpf_map_update_elem(map("kept_sorts"), &sort, &has, BPF_ANY);
 }
 
-io::Descriptor make_banks(size_t count) {
+io::Descriptor make_bank() {
   const bpf_map_create_opts options{.sz = offsetof(bpf_map_create_opts, map_extra),
                                     .map_flags = BPF_F_MMAPABLE | BPF_F_INNER_MAP};
   return io::Descriptor(
-      bpf_map_create(BPF_MAP_TYPE_ARRAY, "banks", sizeof(uint32_t), sizeof(Bank), count, &options));
+      bpf_map_create(BPF_MAP_TYPE_ARRAY, "bank", sizeof(uint32_t), sizeof(Bank), 1, &options));
 }
 
 std::shared_ptr<void> map_memory(int map, size_t bytes, size_t offset, bool writable) {

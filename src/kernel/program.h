@@ -30,8 +30,8 @@ class Program {
   std::shared_ptr<bpf_object> object_;
 };
 
-// A map of so many banks for a ring. Negative, with errno set, on failure.
-io::Descriptor make_banks(size_t count);
+// A map of one bank for a ring. Negative, with errno set, on failure.
+io::Descriptor make_bank();
 
 // Part of a map, in this process's memory. Null, with errno set, on failure.
 std::shared_ptr<void> map_memory(int map, size_t bytes, size_t offset = 0, bool writable = true);

@@ -3,14 +3,13 @@
 #include <bpf/bpf.h>
 #include <bpf/libbpf.h>
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <system_error>
 
 namespace cw::kernel {
 namespace {
-
-constexpr uint32_t kSmall = 0;
-constexpr uint32_t kLarge = 1;
 
 // A typical server's pulls empty the ring before it holds this much, so its packets wake no thread.
 constexpr size_t kWakeBytes = 4 << 20;
@@ -19,18 +18,45 @@ Error no_memory() {
   return fail(Code::kIo, "cannot make the ring: {}", std::system_category().message(errno));
 }
 
-Result<std::shared_ptr<void>> provide(const Program& program, uint32_t which, size_t bytes) {
-  const size_t count = std::max<size_t>(bytes / kBankBytes, 1);
-  const io::Descriptor banks = make_banks(count);
-  std::shared_ptr<void> mapping = banks.get() >= 0 ? map_memory(banks.get(), count * sizeof(Bank)) : nullptr;
-  const int fd = banks.get();
-  if (!mapping || bpf_map_update_elem(program.map("memories"), &which, &fd, BPF_ANY) != 0) return no_memory();
+uint32_t banks_for(size_t bytes) { return std::max<size_t>(bytes / kBankBytes, 1); }
+
+// The banks lie side by side in this process. If it is stopped, they are of no use.
+Result<std::shared_ptr<void>> provide(const Program& program, bool is_large, size_t bytes,
+                                      const std::stop_token& stop = {}) {
+  uint32_t count = banks_for(bytes);
+  const size_t size = count * sizeof(Bank);
+  void* start = mmap(nullptr, size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (start == MAP_FAILED) return no_memory();
+  std::shared_ptr<void> mapping(start, [size](void* mapped) { munmap(mapped, size); });
+  std::vector<io::Descriptor> banks;
+  std::vector<int> fds;
+  std::vector<uint32_t> keys;
+  for (uint32_t bank = 0; bank < count; ++bank) {
+    if (stop.stop_requested()) return mapping;
+    keys.push_back(key_of_bank(is_large, bank));
+    fds.push_back(banks.emplace_back(make_bank()).get());
+    if (fds.back() < 0 || mmap(static_cast<Bank*>(start) + bank, sizeof(Bank), PROT_READ | PROT_WRITE,
+                               MAP_SHARED | MAP_POPULATE | MAP_FIXED, fds.back(), 0) == MAP_FAILED)
+      return no_memory();
+  }
+  if (bpf_map_update_batch(program.map("memories"), keys.data(), fds.data(), &count, nullptr) != 0)
+    return no_memory();
   return mapping;
 }
 
-Result<std::shared_ptr<void>> withdraw(const Program& program, std::shared_ptr<void> large) {
-  bpf_map_delete_elem(program.map("memories"), &kLarge);
+// The thread would inherit a data thread's priority. But a larger ring is no help to a server with no time.
+Result<std::shared_ptr<void>> grow(const Program& program, size_t bytes, const std::stop_token& stop) {
+  setpriority(PRIO_PROCESS, 0, PRIO_MAX);
+  return provide(program, /*is_large=*/true, bytes, stop);
+}
+
+Result<std::shared_ptr<void>> withdraw(const Program& program, size_t bytes, std::shared_ptr<void> large,
+                                       const std::stop_token& stop) {
   large.reset();
+  for (uint32_t bank = 0; bank < banks_for(bytes) && !stop.stop_requested(); ++bank) {
+    const uint32_t key = key_of_bank(/*is_large=*/true, bank);
+    bpf_map_delete_elem(program.map("memories"), &key);
+  }
   return large;
 }
 
@@ -38,7 +64,7 @@ Result<std::shared_ptr<void>> withdraw(const Program& program, std::shared_ptr<v
 
 Result<std::unique_ptr<RingMemory>> RingMemory::open(const Program& program, Shared& shared,
                                                      size_t small_bytes, size_t large_bytes) {
-  const Result<Mapping> small = provide(program, kSmall, small_bytes);
+  const Result<Mapping> small = provide(program, /*is_large=*/false, small_bytes);
   if (!small) return small.error();
   const size_t page = getpagesize();
   Mappings mappings{map_memory(program.map("lanes"), libbpf_num_possible_cpus() * sizeof(Lane)), *small,
@@ -76,9 +102,9 @@ void RingMemory::tend(Nanos now) {
   const bool is_bulk = now < large_until_;
   ring_.set_large(is_bulk ? static_cast<Bank*>(large_.get()) : nullptr);
   if (is_bulk && !large_ && now >= next_try_) {
-    change_ = std::async(std::launch::async, provide, program_, kLarge, state.large_bytes);
+    change_ = std::async(std::launch::async, grow, program_, state.large_bytes, stop_.get_token());
   } else if (large_ && !ring_.needs_large()) {
-    change_ = std::async(std::launch::async, withdraw, program_, std::move(large_));
+    change_ = std::async(std::launch::async, withdraw, program_, state.large_bytes, std::move(large_), stop_.get_token());
   }
 }
 

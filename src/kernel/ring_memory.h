@@ -1,6 +1,7 @@
 #pragma once
 
 #include <future>
+#include <stop_token>
 
 #include "base/time.h"
 #include "kernel/program.h"
@@ -20,9 +21,11 @@ class RingMemory {
   static Result<std::unique_ptr<RingMemory>> open(const Program& program, Shared& shared, size_t small_bytes,
                                                   size_t large_bytes);
 
+  ~RingMemory() { stop_.request_stop(); }
+
   Ring& ring() { return ring_; }
 
-  // Call it before each drain. It never waits: Linux takes tens of milliseconds to make or free a memory.
+  // Call it before each drain. It never waits: Linux may take a second to make or free a memory.
   void tend(Nanos now);
 
   int bell() const { return program_.map("bell"); }  // Signals when a program wakes the reader.
@@ -50,6 +53,7 @@ class RingMemory {
   Nanos lap_time_ = kLongAgo;
   Nanos large_until_ = kLongAgo;
   Nanos next_try_ = kLongAgo;
+  std::stop_source stop_;
   std::future<Result<Mapping>> change_;  // What `large_` will be.
 };
 

@@ -1,3 +1,5 @@
+#include <bpf/bpf.h>
+
 #include "tests/kernel/played_ring.h"
 #include "tests/kernel/watcher_fixture.h"
 
@@ -71,6 +73,19 @@ TEST_F(RingTest, LosesNothingAsItChangesItsMemory) {
   }
   ring.close();
   EXPECT_FALSE(ring.needs_large());
+}
+
+// Linux may run nothing else on a CPU while it makes a map.
+TEST_F(WatcherTest, N2922_ARingsMemoryIsMadeABankAtATime) {
+  constexpr size_t kBytes = size_t{4} * kBankBytes;
+  const Program program = *Program::load("watch");
+  const std::shared_ptr<void> shared = map_memory(program.map("shared"), sizeof(Shared));
+  const auto memory = RingMemory::open(program, *static_cast<Shared*>(shared.get()), kBytes, kBytes);
+  std::set<uint32_t> maps;
+  for (uint32_t key = 0, map = 0; key < 1000; ++key) {
+    if (bpf_map_lookup_elem(program.map("memories"), &key, &map) == 0) maps.insert(map);
+  }
+  EXPECT_EQ(maps.size(), 4);
 }
 
 // The program is attached by hand, so that the test can say what time it is.

@@ -19,6 +19,12 @@ struct Bank {
   __u8 bytes[kBankBytes + kLongestShared + kLongestEntry + 4096];
 };
 
+// Each bank is a map of its own, since Linux may run nothing else on a CPU while it makes one.
+inline constexpr __u32 kMostBanks = 256;  // In each of a ring's two memories.
+__attribute__((always_inline)) constexpr __u32 key_of_bank(bool is_large, __u32 bank) {
+  return 2 * bank + (is_large ? 1 : 0);
+}
+
 // Its contents follow.
 struct Entry {
   __u32 size;         // Of those, a multiple of 8. 0 after an extent's last entry.

@@ -12,10 +12,10 @@ struct LanesMap {
   CW_MAP_NUMBER(value_size, sizeof(cw::kernel::Lane));
 };
 
-// Each is an array of banks.
+// Their banks, by key_of_bank().
 struct MemoriesMap {
   CW_MAP_NUMBER(type, BPF_MAP_TYPE_ARRAY_OF_MAPS);
-  CW_MAP_NUMBER(max_entries, 2);
+  CW_MAP_NUMBER(max_entries, 2 * cw::kernel::kMostBanks);
   CW_MAP_NUMBER(key_size, sizeof(__u32));
   CW_MAP_NUMBER(value_size, sizeof(__u32));
 };
@@ -79,8 +79,8 @@ CW_INLINE Entry* find_room(RingState& ring, Lane& lane, __u64 room) {
     call(BPF_FUNC_loop, kMostTries, try_to_claim, &claim, 0);
     if (lane.left == 0) return nullptr;
   }
-  void* memory = look_up<void>(&memories, __u32{(lane.end & RingState::kLarge) != 0});
-  Bank* bank = memory != nullptr ? look_up<Bank>(memory, lane.bank) : nullptr;
+  void* memory = look_up<void>(&memories, key_of_bank((lane.end & RingState::kLarge) != 0, lane.bank));
+  Bank* bank = memory != nullptr ? look_up<Bank>(memory, __u32{0}) : nullptr;
   __u64 at = lane.at;
   pin(at);
   return bank != nullptr && at < kBankBytes + kLongestShared ? reinterpret_cast<Entry*>(&bank->bytes[at])
