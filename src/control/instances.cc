@@ -70,7 +70,9 @@ std::map<uint32_t, std::string> number_holders(std::span<const pb::Chain* const>
     return find_tap(*past.front(), stage, tap->node()) != nullptr;
   };
   for (const pb::Chain* before : past) {
-    if (exit_stage(*before) != exit_stage(chain) || std::ranges::none_of(taps_at(chain, stage), stays)) break;
+    // A tagger's number names its part of the chain's mark, which outlasts a path.
+    const bool is_same_stage = stage == 0 || exit_stage(*before) == exit_stage(chain);
+    if (!is_same_stage || std::ranges::none_of(taps_at(chain, stage), stays)) break;
     std::map<uint32_t, std::string> more = holders;
     for (const pb::Tap* tap : taps_at(*before, stage)) more.emplace(tap->instance(), tap->node());
     if (more.size() + std::ranges::count_if(taps_at(chain, stage), std::not_fn(stays)) > kInstanceNumbers)

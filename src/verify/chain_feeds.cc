@@ -82,12 +82,13 @@ bool ChainFeeds::find_silent(Nanos now) {
   return changed;
 }
 
-// A tap that is cut off from the cluster logs on.
+// A tap that has not heard logs on, and a tagger then closes its last blocks only in their usual time.
 bool ChainFeeds::try_to_leave(size_t index) {
   Point& point = points_[index];
   if (point.unlisted_by == kForever || point.has_left) return false;
   const bool is_read = point.feed.has_ended && point.feed.last_list >= point.joined_list;
-  if (!is_read && !point.silent && through(index) <= point.unlisted_by) return false;
+  const Nanos needed_until = point.unlisted_by + (is_tagger(index) ? tap::kMaxBlockTime + kClockError : 0);
+  if (!is_read && !point.silent && through(index) <= needed_until) return false;
   point.has_left = true;
   point.link->pause(point.feed);
   list_links();

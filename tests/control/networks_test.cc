@@ -123,6 +123,15 @@ TEST(Networks, AnInstanceThatHasLeftKeepsItsNumberWhileItsLogMayBeRead) {
   }
 }
 
+TEST(Networks, N2743_ATaggerKeepsItsNumberOnANewPath) {
+  pb::ChainRecord record;
+  pb::Chain after = *record.mutable_chain() = resolved(read(kFile)->chains(0));
+  record.mutable_chain()->mutable_tagger()->set_instance(5);
+  after.mutable_functions()->RemoveLast();
+  number_instances(record, after);
+  EXPECT_EQ(after.tagger().instance(), 5);
+}
+
 TEST(Networks, ChainsShareAPlainPointOnlyIfTheirSelectorsKeepThemApart) {
   fleet::Started fleet({.servers = 6}, 0);
   int chains = 0;

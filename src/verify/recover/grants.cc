@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "tap/log.h"
 #include "verify/limits.h"
 
 namespace cw::recover {
@@ -9,6 +10,14 @@ namespace {
 
 // Each packet that entered under a grant has been decided so long after the next.
 constexpr Nanos kKept = decide::kStallLimit + 2 * kSecond;
+// What entered under `may_drop` may come out for so long.
+constexpr Nanos kHeld = decide::kLateLimit + decide::kStallLimit;
+
+bool loses_may_drop(const decide::Chain& before, const decide::Chain& after) {
+  return !std::ranges::equal(before, after, [](const decide::Hop& had, const decide::Hop& has) {
+    return has.rules.may_drop || !had.rules.may_drop;
+  });
+}
 
 auto rights_of(const pb::Function& function) {
   return std::tuple(function.may_drop(), function.may_send(),
@@ -40,6 +49,23 @@ void Grants::note_log(uint32_t version, Nanos since) {
   }
 }
 
+Place::Granting Grants::save(Nanos now) const {
+  Place::Granting saved{grants_.front().version};
+  for (const Grant& grant : grants_ | std::views::drop(1)) {
+    if (grant.tap_heard > kLongAgo && grant.tap_heard < now)
+      saved.heard_ago[grant.change.chain->version()] = tap::floor_to(now - grant.tap_heard, kMillisecond);
+  }
+  return saved;
+}
+
+void Grants::resume(const Place::Granting& saved, Nanos now) {
+  for (const auto& [version, ago] : saved.heard_ago) note_log(version, now - ago);
+  while (grants_.size() > 1 && grants_[1].change.chain->version() <= saved.passed) {
+    note_for_witnesses(grants_[0], grants_[1]);
+    grants_.erase(grants_.begin());
+  }
+}
+
 // A log that has yet to be read may date a change better.
 bool Grants::awaits_date(Nanos read) const {
   return std::ranges::any_of(grants_ | std::views::drop(1), [&](const Grant& grant) {
@@ -57,18 +83,20 @@ Nanos Grants::apply(decide::Core& core) {
   for (; begun < grants_.size() && grants_[begun].earliest() <= tick; ++begun) {
     if (!std::exchange(grants_[begun].has_begun, true)) note_if_undated(grants_[begun - 1], grants_[begun]);
   }
-  const Nanos until = begun < grants_.size() ? grants_[begun].earliest() : kForever;
-  for (; begun > 1 && grants_[1].latest() + kKept <= tick; --begun) grants_.erase(grants_.begin());
-
-  // What entered under earlier permissions has its time to leave.
-  const auto has_emptied = [&](size_t grant) { return grants_[grant + 1].latest() + decide::kStallLimit; };
-  size_t first = 0;
-  while (first + 1 < begun && has_emptied(first) <= tick) ++first;
+  Nanos until = begun < grants_.size() ? grants_[begun].earliest() : kForever;
+  for (; begun > 1; --begun, grants_.erase(grants_.begin())) {
+    if (grants_[1].latest() + (loses_may_drop(grants_[0].shape, grants_[1].shape) ? kHeld : kKept) > tick)
+      break;
+  }
   for (int hop = 0; hop < std::ssize(grants_.front().shape); ++hop) {
     if (grants_.front().shape[hop].kind == decide::Hop::kFunction)
-      core.set_rules(hop, rules_of(hop, first, begun));
+      core.set_rules(hop, rules_of(hop, begun, tick));
   }
-  return first + 1 < begun ? std::min(until, has_emptied(first)) : until;
+  for (size_t index = 1; index < begun; ++index) {
+    for (const Nanos end : {grants_[index].latest() + decide::kStallLimit, grants_[index].latest() + kHeld})
+      until = std::min(until, end > tick ? end : kForever);
+  }
+  return until;
 }
 
 void Grants::note_for_witnesses(const Grant& before, const Grant& grant) {
@@ -95,16 +123,19 @@ void Grants::note_if_undated(const Grant& before, const Grant& grant) {
   }
 }
 
-decide::Rules Grants::rules_of(int hop, size_t first, size_t end) const {
-  decide::Rules rules = grants_[first].shape[hop].rules;
-  for (size_t index = first + 1; index < end; ++index) {
-    const decide::Rules& later = grants_[index].shape[hop].rules;
-    rules.may_drop |= later.may_drop;
-    rules.may_send |= later.may_send;
-    rules.may_answer |= later.may_answer;
-    rules.rewrites |= later.rewrites;
-    rules.recuts |= later.recuts;
-    rules.keeps_addresses &= later.keeps_addresses;
+// What entered under earlier permissions has its time to leave.
+decide::Rules Grants::rules_of(int hop, size_t end, Nanos time) const {
+  decide::Rules rules = grants_[end - 1].shape[hop].rules;
+  for (size_t index = 0; index + 1 < end; ++index) {
+    const decide::Rules& earlier = grants_[index].shape[hop].rules;
+    const Nanos ended = grants_[index + 1].latest();
+    rules.may_drop |= earlier.may_drop && time < ended + kHeld;
+    if (time >= ended + decide::kStallLimit) continue;
+    rules.may_send |= earlier.may_send;
+    rules.may_answer |= earlier.may_answer;
+    rules.rewrites |= earlier.rewrites;
+    rules.recuts |= earlier.recuts;
+    rules.keeps_addresses &= earlier.keeps_addresses;
   }
   const auto may_drop = [&](size_t grant) { return grants_[grant].shape[hop].rules.may_drop; };
   for (size_t index = 0; rules.may_drop && index < end; ++index) {
@@ -118,10 +149,21 @@ decide::Rules Grants::rules_of(int hop, size_t first, size_t end) const {
 }
 
 bool Grants::changes_names(int hop, Nanos time) const {
-  return std::ranges::any_of(grants_, [&](const Grant& grant) {
-    return grant.earliest() <= time + Change::kHeardWithin &&
-           grant.shape[hop].rules.rewrites != grants_.front().shape[hop].rules.rewrites;
-  });
+  return std::ranges::adjacent_find(grants_, [&](const Grant& before, const Grant& grant) {
+           return grant.earliest() <= time + Change::kHeardWithin &&
+                  time < grant.latest() + kKept + Change::kHeardWithin &&
+                  grant.shape[hop].rules.rewrites != before.shape[hop].rules.rewrites;
+         }) != grants_.end();
+}
+
+// A withdrawal that this verifier does not know was over before its checkpoint.
+Nanos Grants::holds_until(uint32_t version, int function, Permissions permission) const {
+  Nanos until = kLongAgo;
+  for (const auto& [of, news] :
+       std::ranges::subrange(news_.lower_bound({function, 0}), news_.upper_bound({function, version}))) {
+    if ((news.lost.permissions & permission) != 0) until = news.lost.from;
+  }
+  return until;
 }
 
 Grants::News Grants::unheard_of(uint32_t version, int function, Nanos time) const {

@@ -2,6 +2,7 @@
 
 #include "base/permissions.h"
 #include "decide/core.h"
+#include "verify/recover/place.h"
 #include "verify/recover/point_log.h"
 #include "verify/recover/span.h"
 
@@ -16,6 +17,11 @@ class Grants {
 
   // A tap's log of this version began then, on the timeline.
   void note_log(uint32_t version, Nanos since);
+
+  // A replay does not read again the logs that dated the changes. `now` is the saved core's present.
+  Place::Granting save(Nanos now) const;
+  void resume(const Place::Granting& saved, Nanos now);
+  bool has_passed_all() const { return grants_.size() == 1; }
 
   // Whether nothing should be judged as yet. The taggers' logs have been read through `read`.
   bool awaits_date(Nanos read) const;
@@ -33,9 +39,6 @@ class Grants {
   };
   std::vector<Undated> take_undated() { return std::exchange(undated_, {}); }
 
-  // The version whose rules the core still needs.
-  uint32_t oldest() const { return grants_.size() > 1 ? grants_.front().version : UINT32_MAX; }
-
   // Whether that function is getting or losing Rules::rewrites at about this time.
   bool changes_names(int hop, Nanos time) const;
 
@@ -49,6 +52,9 @@ class Grants {
   };
   // What that function's witness does not know at this time, if it has this version.
   News unheard_of(uint32_t version, int function, Nanos time) const;
+
+  // This version lacks that permission. Returns until when what entered under it may leave with its use.
+  Nanos holds_until(uint32_t version, int function, Permissions permission) const;
 
  private:
   struct Grant {
@@ -65,8 +71,7 @@ class Grants {
 
   void note_for_witnesses(const Grant& before, const Grant& grant);
   void note_if_undated(const Grant& before, const Grant& grant);
-  // While packets may be inside that entered under any of these grants.
-  decide::Rules rules_of(int hop, size_t first, size_t end) const;
+  decide::Rules rules_of(int hop, size_t end, Nanos time) const;  // The grants before `end` have begun.
 
   std::vector<Grant> grants_;  // Oldest first. Each differs from the last.
   std::vector<Undated> undated_;

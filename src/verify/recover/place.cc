@@ -72,12 +72,19 @@ void write_since_format_6(Writer& out, const Place& place) {
     }
   }
   out.varint(0);
+  out.varint(place.granting.passed);
+  out.varint(place.granting.heard_ago.size());
+  for (const auto& [version, ago] : place.granting.heard_ago) {
+    out.varint(version);
+    out.zigzag(ago / kMillisecond);
+  }
   const Place::Renaming& renaming = place.renaming;
   out.varint(renaming.key);
   out.varint(renaming.next_key);
   if (renaming.next_key == 0) return;
   out.zigzag(renaming.next_key_age / kMillisecond);
   out.zigzag(renaming.unnamed_for / kMillisecond);
+  for (const Place::Point& point : place.points) out.zigzag(point.unnamed_for / kMillisecond);
   for (const auto& names : renaming.names) {
     out.varint(names.size());
     for (const auto& [former, own] : names) {
@@ -99,12 +106,18 @@ void read_since_format_6(Reader& in, Place& place) {
       point.congested[end] = in.varint();
     }
   }
+  place.granting.passed = in.varint();
+  for (size_t left = in.count(); left > 0; --left) {
+    const uint32_t version = in.varint();
+    place.granting.heard_ago[version] = read_time(in);
+  }
   Place::Renaming& renaming = place.renaming;
   renaming.key = in.varint();
   renaming.next_key = in.varint();
   if (renaming.next_key == 0) return;
   renaming.next_key_age = read_time(in);
   renaming.unnamed_for = read_time(in);
+  for (Place::Point& point : place.points) point.unnamed_for = read_time(in);
   for (auto& names : renaming.names) {
     for (size_t left = in.count(); left > 0; --left) {
       const uint64_t former = in.varint();

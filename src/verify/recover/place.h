@@ -39,6 +39,8 @@ struct Place {
     // clock.
     std::map<Nanos, uint64_t> congested;
 
+    Nanos unnamed_for = 0;  // With a next key: as in Renaming, but of this point's packets alone.
+
     bool operator==(const Point&) const = default;
   };
 
@@ -55,12 +57,21 @@ struct Place {
     bool operator==(const Renaming&) const = default;
   };
 
+  // Of the changes of permissions (grants.h), by their versions.
+  struct Granting {
+    uint32_t passed = 0;                  // The core needs the rules of no earlier one. 0 before format 6.
+    std::map<uint32_t, Nanos> heard_ago;  // By the first tap, in whole milliseconds.
+
+    bool operator==(const Granting&) const = default;
+  };
+
   std::vector<Point> points;  // Empty to read every log from its oldest run.
 
   // Only `log` and `run` are set, and no core was saved: the chain goes on from a gap.
   bool cursors_only = true;
 
   Renaming renaming;
+  Granting granting;
 
   // Those of `points`, sorted. Empty if each point has only instance 0.
   std::vector<decide::Source> sources;

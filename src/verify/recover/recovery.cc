@@ -107,7 +107,8 @@ void Recovery::add_settings(const Change& change) {
 }
 
 bool Recovery::has_caught_up() const {
-  return !is_renaming() && later_lists_.empty() && now_ > last_heard_ + kChangeReach;
+  return !is_renaming() && grants_.has_passed_all() && later_lists_.empty() &&
+         now_ > last_heard_ + kChangeReach;
 }
 
 // The logs that are made from capture files have no version.
@@ -308,7 +309,7 @@ void Recovery::excuse_unheard_of(const Source& source, Bounds bounds) {
   // The core no longer knows packets by the families that such a witness gives.
   if ((grants_.unheard_of(version, source.function, bounds.hi + kLead).lost.permissions & kRewrites) != 0)
     gaps_.add_untied(source.id, bounds, decide::Gap::kUnbounded, true);
-  if ((gained.permissions | lost.permissions) == 0 || run.summary.count == 0) return;
+  if (run.summary.count == 0) return;
   uint64_t refused = 0;
   uint64_t talk = 0;
   Permissions used = 0;
@@ -323,8 +324,15 @@ void Recovery::excuse_unheard_of(const Source& source, Bounds bounds) {
                      (gained.permissions & (kRewrites | kFlush)) != 0);
   if (refused > 0) gaps_.add_untied(source.id, bounds, refused, true);
   if (talk > 0) gaps_.add_untied(source.id, bounds, talk, false);
-  if ((used & lost.permissions) == 0) return;
-  const Bounds withdrawn{std::max(bounds.lo, lost.from), bounds.hi};
+  Nanos allowed_until = (used & lost.permissions) != 0 ? lost.from : kForever;
+  // A witness goes on allowing these for a while, which it counts from when it heard.
+  for (const Permissions each : {kTrailer, kLinkTalk}) {
+    if ((used & each) != 0 &&
+        (permissions_of(version_of(version).settings->functions(source.function)) & each) == 0)
+      allowed_until = std::min(allowed_until, grants_.holds_until(version, source.function, each));
+  }
+  if (allowed_until >= bounds.hi) return;
+  const Bounds withdrawn{std::max(bounds.lo, allowed_until), bounds.hi};
   gaps_.add_untied(source.id, withdrawn, 0, false);
   doubted_sends_.emplace_back(source.id.point - 1, withdrawn);
 }
@@ -391,13 +399,8 @@ void Recovery::rename(const Renamer::Keys& keys, decide::Core& core) {
   const Nanos now = std::max(core.now(), through());
   const bool may_be_inside = now < unnamed_until + kSeam && !core.has_drained(unnamed_until);
   // What a function may have blocked was named by its own witness, or by a tap just above.
-  const bool has_all_names = options_.saved.cursors_only || options_.saved.renaming.next_key == 0 ||
-                             options_.saved.renaming.unnamed_for > 0;
   const auto named_since = [&](const Source* source) {
-    const size_t life =
-        std::ranges::find(source->keys, renamer_.key(), &Renamer::Keys::own) - source->keys.begin();
-    if (!has_all_names || life == source->keys.size()) return unnamed_until;
-    return std::min(unnamed_until, sent_by(*source, source->log.lives()[life].since_at_most()));
+    return std::min(unnamed_until, source->last_given.before(renamer_.key()));
   };
   for (const Source& source : sources_) {
     const size_t point = source.id.point;
@@ -540,10 +543,11 @@ void Recovery::sight(Source& source, Result result) {
   steer(*steering_, source.id.point, stage_at, sightings);
 }
 
-void Recovery::name_for_core(const Source& source, Bounds bounds) {
+void Recovery::name_for_core(Source& source, Bounds bounds) {
   const PointLog::Run& run = source.log.runs().front();
   const Renamer::Keys& keys = source.keys[run.id.life];
   renamer_.note_given(keys, sent_by(source, bounds.hi));
+  source.last_given.note(keys.own, sent_by(source, bounds.hi));
   const bool gives_families =
       keys.own == renamer_.key() || source.function < 0 ||
       (permissions_of(version_of(source.log.lives()[run.id.life]).settings->functions(source.function)) &

@@ -221,7 +221,7 @@ class Recovery {
   // For this core as it is, with the oldest version of the settings that a replay from there needs.
   std::pair<Place, uint32_t> place(const decide::Core& core, const std::vector<Replay>& taggers);
   // A Place that has a next key needs this too, with the core as it was saved.
-  void save_names(decide::Core saved, Place& place) const { renamer_.save(saved, place.renaming); }
+  void save_names(decide::Core saved, Place& place) const { renamer_.save(saved, place); }
 
   // A finding of that time has yet to be named, however far the core has gone on. Or kForever.
   void keep_names_from(Nanos time) { unnamed_from_ = time; }
@@ -260,8 +260,9 @@ class Recovery {
     Given given;
     ClockShift shift;                 // Of an exit but the first.
     std::vector<Renamer::Keys> keys;  // By life.
-    Nanos removed_at = kForever;      // A tagger's. From then on its packets are no longer the chain's.
-    Nanos latest = kLongAgo;          // The highest bound so far.
+    Renamer::LastGiven last_given;
+    Nanos removed_at = kForever;  // A tagger's. From then on its packets are no longer the chain's.
+    Nanos latest = kLongAgo;      // The highest bound so far.
     Nanos last_lookalike = kLongAgo;
     RunId read_from;  // By the last place().
     bool waits_for_below = false;
@@ -328,7 +329,7 @@ class Recovery {
   Nanos error_at(const Source& source, Nanos error) const;
   static void follow_overruns(Source& source);
   void sight(Source& source, Rebuilder::Result result);
-  void name_for_core(const Source& source, Bounds bounds);
+  void name_for_core(Source& source, Bounds bounds);
   void give_routed(const Source& source, uint32_t key);
   void give_aliases(std::span<const tap::Alias> aliases, uint32_t key);
   void read_ties(Source& source, bool is_new);

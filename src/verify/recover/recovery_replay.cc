@@ -122,11 +122,17 @@ std::optional<Nanos> Recovery::resume() {
   }
   for (size_t tagger = 0; tagger < taggers(); ++tagger)
     sending_[tagger].next = goes_on(sources_[tagger]) ? sources_[tagger].saved->first_sent : -1;
+  grants_.resume(options_.saved.granting, now.lo + seam_error_);
   const Place::Renaming& renaming = options_.saved.renaming;
   renamer_.resume(renaming, version_of(renaming.key).key, version_of(renaming.next_key).key, now.lo,
                   now.lo + kSavedAhead);
-  // A log that is read from its middle does not say when its tap got the key.
   for (Source& source : sources_) {
+    if (source.saved != nullptr) {
+      source.last_given.note(renamer_.key(),
+                             Renamer::unnamed_until(source.saved->unnamed_for, now.lo, now.lo + kSavedAhead));
+      source.last_given.note(renamer_.next_key(), now.lo + kSavedAhead);
+    }
+    // A log that is read from its middle does not say when its tap got the key.
     for (Renamer::Keys& keys : source.keys) {
       if (keys.own == renamer_.next_key()) keys.since = std::min(keys.since, now.lo - renaming.next_key_age);
     }
@@ -196,8 +202,9 @@ std::pair<Place, uint32_t> Recovery::place(const decide::Core& core, const std::
   };
   Place place{.cursors_only = false,
               .renaming = {last_with(renamer_.key())},
+              .granting = grants_.save(core.now()),
               .instances_version = instances_version_};
-  uint32_t oldest = std::min(place.renaming.key, grants_.oldest());
+  uint32_t oldest = std::min(place.renaming.key, place.granting.passed);
   Nanos next_key_since = core.now();
   for (Source& source : sources_) {
     if (is_forgotten(source)) continue;
@@ -207,6 +214,9 @@ std::pair<Place, uint32_t> Recovery::place(const decide::Core& core, const std::
                                                : source.log.cursor();
     place.points.push_back(point_of(source, core, wanted));
     place.sources.push_back(source.id);
+    if (renamer_.next_key() != renamer_.key())
+      place.points.back().unnamed_for =
+          Renamer::unnamed_for(source.last_given.before(renamer_.next_key()), core.now());
     if (!place.points.back().written_off || core.now() < last_heard_ + kChangeReach)
       oldest = std::min(oldest, version_of(source.log.lives()[source.read_from.life]).settings->version());
     for (const Renamer::Keys& keys : source.keys) {

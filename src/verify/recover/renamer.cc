@@ -6,6 +6,17 @@
 
 namespace cw::recover {
 
+void Renamer::LastGiven::note(uint32_t key, Nanos time) {
+  if (key > key_) earlier_ = before(key);
+  key_ = std::max(key_, key);
+  Nanos& last = key == key_ ? last_ : earlier_;
+  last = std::max(last, time);
+}
+
+Nanos Renamer::unnamed_for(Nanos time, Nanos now) {
+  return tap::floor_to(now - std::clamp(time, now - kLongest, now), kMillisecond);
+}
+
 size_t Renamer::names() const {
   size_t count = 0;
   for (const Later& later : later_ | std::views::values) {
@@ -75,9 +86,9 @@ Nanos Renamer::finish(decide::Core& core, const Keys& keys) {
   return until;
 }
 
-void Renamer::save(decide::Core& core, Place::Renaming& saved) const {
-  saved.unnamed_for =
-      tap::floor_to(core.now() - std::max(unnamed_until(), core.now() - kLongest), kMillisecond);
+void Renamer::save(decide::Core& core, Place& place) const {
+  Place::Renaming& saved = place.renaming;
+  saved.unnamed_for = unnamed_for(unnamed_until(), core.now());
   if (later_.empty()) return;
   const Later& next = later_.rbegin()->second;
   size_t count = 0;
@@ -94,12 +105,13 @@ void Renamer::save(decide::Core& core, Place::Renaming& saved) const {
   if (count <= Place::Renaming::kMostNames) return;
   saved.names = {};
   saved.unnamed_for = 0;
+  for (Place::Point& point : place.points) point.unnamed_for = 0;
 }
 
 void Renamer::resume(const Place::Renaming& saved, uint32_t key, uint32_t next_key, Nanos now, Nanos until) {
   *this = {};
   key_ = key;
-  last_of_key_ = saved.unnamed_for > 0 ? now - saved.unnamed_for : until;
+  last_of_key_ = unnamed_until(saved.unnamed_for, now, until);
   if (next_key <= key) return;
   Later& next = later_[next_key];
   next.last = until;

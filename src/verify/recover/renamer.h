@@ -29,6 +29,22 @@ class Renamer {
     Nanos since = kLongAgo;  // On the timeline: when its tap got `own`.
   };
 
+  // Until when the core has been given one log's packets, by their keys.
+  class LastGiven {
+   public:
+    void note(uint32_t key, Nanos time);
+    Nanos before(uint32_t key) const { return key_ < key ? std::max(last_, earlier_) : earlier_; }
+
+   private:
+    uint32_t key_ = 0;  // The latest.
+    Nanos last_ = kLongAgo;
+    Nanos earlier_ = kLongAgo;  // Under any other.
+  };
+
+  // How a Place says such a time, and what that means to one who has had no packet after `until`.
+  static Nanos unnamed_for(Nanos time, Nanos now);
+  static Nanos unnamed_until(Nanos saved, Nanos now, Nanos until) { return saved > 0 ? now - saved : until; }
+
   // How a run's packets get the core's names.
   enum class Way : uint8_t {
     kAsLogged,
@@ -39,7 +55,7 @@ class Renamer {
 
   // What a next owner cannot learn from the logs that it reads: the new names of the packets that the core
   // holds.
-  void save(decide::Core& core, Place::Renaming& saved) const;
+  void save(decide::Core& core, Place& place) const;
   // The core was saved at `now` under `key`, and has had no packet after `until`.
   void resume(const Place::Renaming& saved, uint32_t key, uint32_t next_key, Nanos now, Nanos until);
 

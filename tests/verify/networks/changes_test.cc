@@ -224,6 +224,19 @@ TEST_F(AChange, N2404_ThatTakesTheFirstTaggerAwayAndBringsItBack) {
   expect_no_gap();
 }
 
+TEST_F(AChange, N2745_ThatALeavingTaggerHearsAfterTheVerifier) {
+  rig.list(0, {0, 1});
+  run(5);
+  tamper_for(2, kFirewall);
+  rig.steer(0, {1});
+  rig.set_deaf(0, 0, true);
+  rig.list(0, {1});
+  run(0.3);
+  rig.set_deaf(0, 0, false);
+  run(10);
+  expect_no_gap();
+}
+
 TEST_F(AChange, H308_OfPermissions) {
   tamper_for(3, kFirewall);
   allow("trailer");
@@ -353,6 +366,29 @@ TEST_F(AChange, N2610_OfKeyThatTheExitHearsLateExcusesNoFirewall) {
   rig.set_deaf(kExit, 0, false);
   firewall_forges_for(45);
   expect_all_told();
+}
+
+TEST_F(AChange, N2744_OfKeyThatTheExitHearsLateAndAMoveExcuseNoFirewall) {
+  for (const int moves_after : {8, 23}) {
+    rig.set_deaf(kExit, 0, true);
+    rig.change_key();
+    rig.world().after(11 * kSecond, [&] { rig.set_deaf(kExit, 0, false); });
+    rig.world().after(moves_after * kSecond, [&] { rig.verifier().restart(); });
+    firewall_forges_for(55);
+  }
+  expect_all_told();
+}
+
+TEST_F(AChange, N2742_ThatWithdrawsMayDropExcusesNothingLater) {
+  rig.change([](pb::Chain& chain) { chain.mutable_functions(1)->set_may_drop(true); });
+  run(10);
+  rig.change([](pb::Chain& chain) { chain.mutable_functions(1)->set_may_drop(false); });
+  for (int step = 1; step < 130; ++step) {
+    run(0.3);
+    rig.tamper({.kind = static_cast<Kind>(step % 3), .stage = kIds, .inside = true});
+    if (step % 25 == 0) rig.verifier().restart();
+  }
+  expect_no_gap();
 }
 
 TEST_F(AChange, N2608_ThatListsANewTaggerFirst) {
@@ -513,6 +549,22 @@ TEST(AChangeOfKey, N2309_AndAMoveExcuseNoBusyFirewall) {
   const NetworkRig::Report report = rig.finish();
   EXPECT_THAT(report.wrongs, IsEmpty());
   EXPECT_EQ(report.hidden.size(), 0);
+}
+
+TEST(AFirstNat, N2741_IsNotGivenAgainByTheNextOwner) {
+  for (Nanos death = 34 * kSecond; death < 37 * kSecond; death += 100 * kMillisecond) {
+    NetworkRig rig(1, {{"tagger"}, {"ids"}, {"exit"}}, 20);
+    rig.run_traffic(5 * kSecond);
+    rig.change([](pb::Chain& chain) { chain.mutable_functions(0)->add_allow("nat"); });
+    rig.world().after(death, [&] { rig.verifier().kill(); });
+    rig.world().after(death + 3 * kSecond, [&] { rig.verifier().start(); });
+    rig.run_traffic(30 * kSecond);
+    for (int step = 0; step < 80; ++step) {
+      rig.tamper({.kind = Kind::kDrop, .stage = 1, .inside = true});
+      rig.run_traffic(150 * kMillisecond);
+    }
+    EXPECT_EQ(rig.finish().findings.size(), 80) << death;
+  }
 }
 
 TEST(AChangeThatIsUnheardOf, H219_ShedsNoChain) {

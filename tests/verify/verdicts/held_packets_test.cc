@@ -16,6 +16,7 @@ constexpr uint16_t kHeldPort = 5000;
 struct Hold {
   size_t hop = PlayedChain::kFirewall;
   std::vector<std::string> allowed;
+  std::vector<double> loses_may_drop;  // With the next key.
   std::vector<double> new_keys;
   std::vector<double> may_reject;  // Once at most. It comes with the next key.
   std::vector<double> restarts;    // Of the firewall's witness.
@@ -40,6 +41,7 @@ PlayedChain::Counts findings_of(const Hold& hold, uint64_t* late_doubted = nullp
   const Nanos late = chain.tap(0).steady_wall() + 9 * kSecond;
   at({0}, [&] { chain.send(held); });
   at(hold.new_keys, [&] { chain.rotate_key(random); });
+  at(hold.loses_may_drop, [&] { chain.set_may_drop(false); });
   at(hold.may_reject, [&] { chain.allow("reject"); });
   at(hold.restarts, [&] { chain.tap(1).restart(); });
   at(hold.verifier_restarts, [&] { chain.verifier->restart(); });
@@ -217,14 +219,15 @@ TEST(HeldPackets, N2602_ANatIsNotAccusedWhileItsWitnessLacksThePermission) {
   }
 }
 
-// The witness's one run begins before the change. Returns the verdict on a packet that got a trailer 5 s
-// after it.
-Verdict add_a_trailer_unheard(const std::vector<std::string>& before, const std::vector<std::string>& after) {
+// The witness's one run begins before the change. Returns the verdict on a packet that got a trailer so
+// many seconds after it. The witness hears after 7.
+Verdict add_a_trailer_unheard(const std::vector<std::string>& before, const std::vector<std::string>& after,
+                              uint32_t seconds = 5) {
   PlayedChain chain(1, before);
   Random random(1);
   Nanos sent = 0;
   chain.play = [&](size_t hop, PlayedChain::Datagram datagram) {
-    if (hop != PlayedChain::kFirewall || PlayedChain::serial(datagram) != 90) return false;
+    if (hop != PlayedChain::kFirewall || PlayedChain::serial(datagram) != 40 + 10 * seconds) return false;
     sent = chain.tap(0).steady_wall();
     datagram.insert(datagram.end(), 8, 7);
     chain.deliver(hop, datagram);
@@ -252,6 +255,21 @@ TEST(AWitnessThatIsCutOff, N2601_AccusesNobodyOfANewPermission) {
 
 TEST(AWitnessThatIsCutOff, N2600_VouchesForNoUseOfAWithdrawnOne) {
   EXPECT_EQ(add_a_trailer_unheard({"trailer"}, {}).reason, Reason::kSettingsChanged);
+}
+
+TEST(AWitnessThatIsCutOff, N2740_NorOnceItHasHeard) {
+  EXPECT_EQ(add_a_trailer_unheard({"trailer"}, {}, 8).reason, Reason::kSettingsChanged);
+}
+
+TEST(HeldPackets, N2742_OneMayLeaveLongAfterMayDropIsWithdrawn) {
+  for (const std::vector<double>& moves : {std::vector<double>(), {4}, {15}}) {
+    Hold hold{.loses_may_drop = {1}, .new_keys = {2}, .verifier_restarts = moves, .leaves = {29}};
+    EXPECT_THAT(findings_of(hold), IsEmpty());
+    hold.leaves = {7, 20};
+    EXPECT_THAT(findings_of(hold), one_injection());
+    hold.leaves = {37};
+    EXPECT_THAT(findings_of(hold), one_injection());
+  }
 }
 
 TEST(HeldPackets, N2609_OneMayLeaveWithATrailerForThreeSecondsAfterThatIsWithdrawn) {
