@@ -1,6 +1,6 @@
-# N2600: A withdrawn permission's use can still read clean, for 3 s after a cut-off witness hears of it (N2740).
+# N2600: While a witness is cut off or paused, its function can use a permission that was withdrawn, and the blocks read clean.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of d532ee2e.
@@ -17,4 +17,4 @@ so `Recovery::is_lost` takes a log that was made under a withdrawn one as good. 
 
 **Test.** `AWitnessThatIsCutOff.N2600_*`, which failed with our first attempt. The tester's script passed on the real programs with the fix.
 
-**Left.** It was found as: "While a witness is cut off or paused, its function can use a permission that was withdrawn, and the blocks read clean under the new settings." The entry stays open for N2740.
+**Later.** The 3 s after the witness has heard were [N2740](N2740-late-witness-renews-withdrawn-trailer.md).

@@ -1,6 +1,6 @@
-# N2610: A key that the exit hears late still excuses later forgeries, if the verifier also fails over (N2744).
+# N2610: After a new key that the exit heard of late, a function that may drop can forge with no finding for 33 s.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of d532ee2e, first in a recorded run under faults.
@@ -16,4 +16,4 @@ If that is over 6 s later, `Recovery::rename` makes every function that may drop
 
 **Test.** `AChange.N2610_*`. We did not run it without the fix. The tester's script passed on the real programs with the fix.
 
-**Left.** It was found as: "After a new key that the exit heard of late, a function that may drop can forge with no finding for 33 s, long after the fault has ended." That case passes. The entry stays open for N2744.
+**Later.** The same after a failover was [N2744](N2744-late-key-and-failover-excuse-forgeries.md).

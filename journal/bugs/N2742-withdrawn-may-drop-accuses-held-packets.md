@@ -1,6 +1,6 @@
 # N2742: A packet that entered under `may_drop` reads `inject` if its function lets it go over 3 s after that is withdrawn.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of e71d1f7a.
@@ -10,6 +10,11 @@ A firewall held ten packets for 7 s, and lost `may_drop` 1 to 2 s after they had
 It showed in 5 runs of 5, and on d532ee2e and 27175e74 too (1 run each). When another function lost the permission, there was no finding (1 run).
 In one run of random changes, retries that were held so read `reroute`.
 
-**Cause.** Only read. `Grants::apply` takes `may_drop` from the core's rules 3 s after the withdrawal, and `Counter::longest_hold` then falls to 3 s, also for the packets that were blocked before.
+**Cause.** `Grants::apply` took `may_drop` from the core's rules 3 s after the withdrawal, and the core then forgot what the function had blocked.
 
-**Test.** `tests/finds/history/withdrawn_may_drop_accuses_held_packets.py`, which is expected to fail.
+**Fix.** The core keeps the permission for 33 s, and the function owes each packet that entered after the withdrawal, as it did in the 3 s before.
+We weighed a new list in the core of what was blocked. Filters and the excuses after a restart would each have needed the same.
+
+**Cost.** Group 0 keeps the earlier settings 28 s longer. By reading, a drop in a stream of identical packets that has not drained since the withdrawal is only doubted for that time.
+
+**Test.** `HeldPackets.N2742_*` failed without the fix. `AChange.N2742_*` guards against a new excuse, and passed before too. The tester's script passed on the real programs (1 run).

@@ -1,6 +1,6 @@
 # N2744: If the exit hears late of a new key and the chain then moves, a firewall's forgeries get no finding after the renaming.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of e71d1f7a.
@@ -9,6 +9,10 @@ Class: CLEAN
 None of 20 packets that the firewall forged 15 to 19 s after the kill got a finding. They read `late_or_injected`, though its own witness never failed.
 It showed in 5 runs of 5. With no kill all were told (2 runs), and so they were if the exit had restarted or the witness reloaded instead (1 run each). It is what is left of N2610.
 
-**Cause.** Only read. `Recovery::rename` narrows the doubt to the function's own taps only if `has_all_names`. That is false for an heir whose checkpoint was saved in the overlap after the last unnamed packet, so it goes by the latest tap of all.
+**Cause.** `Recovery::rename` took the start of a tap's log for the time at which it got the key. A new owner reads each log from its middle, so every tap seemed late. The tester's guess, `has_all_names`, was a second way, for a move while the tap had yet to hear.
 
-**Test.** `tests/finds/history/late_key_and_failover_excuse_forgeries.py`, which is expected to fail.
+**Fix.** Each source notes when the core last had one of its packets under an earlier key, and the checkpoint keeps that.
+
+**Cost.** Up to 3 bytes a point in a checkpoint, during an overlap.
+
+**Test.** `AChange.N2744_*` hid 52 of 110 forgeries without the fix. The tester's script passed on the real programs (1 run).
