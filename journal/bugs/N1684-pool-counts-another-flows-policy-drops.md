@@ -19,4 +19,11 @@ Nothing more was tried.
 
 **Test of what is open.** `Excuses.Open_N1684_*`.
 
-**Why it may be no bug,** by a second developer (a model). `packets` counts what the tagger sent, and `policy_sends` what a function made in that time. Neither is part of the other, no document bounds one by the other, and the test's nine sends are the true number. No other model has checked this.
+**Why it is no bug,** by two developers (models). No reviewer has checked this.
+
+1. `packets` counts what the tagger sent. `policy_sends` counts what a function made, which never passed the tagger. The two sets share no packet.
+2. Neither the requirements nor the manual bound one by the other. A function with `may_send` may answer one packet with nine, as in the test. Nine is then the true count, and the test checks that nine are told.
+3. No reader relies on a bound. The ledger, the command line and the page only store, add up and print the count.
+4. The bound that does hold is on the whole chain: no more sends are told than were made. The lab's checker has it as `policy_count`, and also objects to too few if every block is known. A cap would break that.
+
+What was wrong was a count of another flow's packets, and that is mended.

@@ -18,3 +18,14 @@ If the ledger was down too, the record's dates may still be short, but they are 
 **Test.** `tests/bugs/verdicts/reboot_with_step_back_shrinks_record.py --verifiers-too`.
 
 **Reopened.** This entry was "if the verifiers' clocks go back with the tagger's in a power cut, the record of the lost log covers none of its blocks", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: If all clocks step back while the ledger is down too, a lost log's record may be dated too short.
+
+**Why no fix is possible,** by a developer (a model). No reviewer has checked this.
+
+Take two histories that agree until the ledger and the verifiers stop, at the date T. In the first the taps stop then too, and all start again 10 s later.
+In the second the taps pass packets for x seconds more and then stop. All start again 10 s after that, with every wall clock x seconds back.
+No steady clock outlives a boot, the taps' logs were in memory, and a tap may return with an old disk, so nothing that it wrote need be there.
+Every disk and every clock then reads the same in both histories, and so the record is the same. Its packets lie up to T + x by the old clock, and from T - x by the new one. No dates hold them for every x.
+
+The first history is an ordinary power cut with right clocks. So dates without end would have to be given after each one, and would say that no block of the chain's past or future is accounted for.
+
+What can be said is said: the record is `unverifiable`, its range has no end, and it stands for the rest of the old log. No lost block reads clean.

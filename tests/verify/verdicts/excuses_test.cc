@@ -144,6 +144,8 @@ TEST(Excuses, Open_N1684_ABlockCountsNoMoreSendsThanPackets) {
     chain.deliver(PlayedChain::kFirewall, PlayedChain::packet(kForged, port), 20 * kMillisecond);
   ASSERT_THAT(chain.findings(), testing::IsEmpty());
   const Verdict block = chain.block_of(20000, sent);
+  EXPECT_EQ(block.packets, 1);
+  EXPECT_EQ(block.policy_sends, 9);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(block.policy_sends, block.packets), "policy_sends");
 }
 
