@@ -18,6 +18,8 @@ leader who of them is behind until none is or 6 s have passed. The same wait ser
 *saved* their news. A ledger node or verifier that restarts with an old cache would honour the expelled certificate until its first sync, so all nodes report it now.
 Tokens need only be heard, since a gateway saves none.
 
+The lease [has since been added](trust-lease.md) on top.
+
 A new leader has heard from nobody, so it names a dead node that may well have heard before. That errs on the safe side. A node that was never started is named too.
 
 Checking tokens at the verdict groups was weighed, and not built. It would end a token at once on a gateway that is cut off from group 0 alone, where today it takes up

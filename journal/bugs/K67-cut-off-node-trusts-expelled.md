@@ -1,6 +1,6 @@
 # K67: A cut-off tap or ledger node goes on accepting an expelled server.
 
-Status: open
+Status: fixed
 Class: SECURITY
 
 **Found by.** The project's own documents admitted it.
@@ -18,7 +18,7 @@ verifier. So a lease breaks that promise, and no lease breaks this one. Passing 
 
 **Fix.** See [taking trust away](../taking-trust-away.md).
 
-**Test.** `tests/bugs/operator/withdrawal_goes_unconfirmed.py` and `OperatorApi.K67_*`.
+**The earlier test.** `tests/bugs/operator/withdrawal_goes_unconfirmed.py` and `OperatorApi.K67_*`.
 
 **Reopened.** This entry was "a node that is cut off from group 0 goes on serving an expelled server, and a gateway takes a withdrawn token for 31 s", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A cut-off tap or ledger node goes on accepting an expelled server. The fix only names such nodes. Promise 10 says "refused everywhere".
 
@@ -27,3 +27,7 @@ verifier. So a lease breaks that promise, and no lease breaks this one. Passing 
 
 **It is no limit.** A second model checked the argument. It holds that no node can refuse *at once*. But the lease is a fix, and gives a stated time after which `server expel` can truly say "everywhere".
 Its price is availability, which a fault may cost. That verdicts outlast group 0 is the manual's promise alone: the requirements ask only that packets keep flowing, and a tap can forward while it refuses its logs.
+
+**What closed it.** The lease, of 2 minutes: [an expulsion holds after a stated time](../trust-lease.md). It does not cover Raft, so an expelled *ledger* machine can still talk to a ledger node that is cut off. Such a machine has the authority's key, and the manual has the operator replace that.
+
+**Test.** `InEffect.K67_*` and `OutOfTouch.K67_*`. We saw each fail without its part of the fix. The first used to ask the gate for the server's standing, and now sends it a pull, since the lease is by the kind of call.

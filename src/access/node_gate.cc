@@ -26,13 +26,22 @@ bool NodeGate::suits(const Rule& rule, const pb::Identity& peer) const {
          (peer.server() == own.server() && peer.host() == own.host() && peer.enrolment() == own.enrolment());
 }
 
+Status NodeGate::check_lease(const Rule& rule, const pb::Identity& peer) const {
+  const std::string& own = runtime_.identity().server();
+  if (directory_.trust_as_of() >= runtime_.now() - control::kTrustLease || !rule.is_leased() ||
+      peer.server() == own)
+    return {};
+  return fail(Code::kUnavailable,
+              "server '{}' is out of touch with group 0, so it cannot tell who is expelled", own);
+}
+
 Status NodeGate::check_callee(const pb::Identity& callee, const std::string& address, Method method) const {
   const Rule* rule = rule_for(method);
   if (rule == nullptr) return no_rule(method);
   if (rule->host == Rule::kDialled && !is_at(callee, address)) {
     return fail(Code::kDenied, "its certificate is for {}", callee.host());
   }
-  if ((roles_of(callee) & rule->callees) != 0 && suits(*rule, callee)) return {};
+  if ((roles_of(callee) & rule->callees) != 0 && suits(*rule, callee)) return check_lease(*rule, callee);
   return fail(Code::kDenied, "server '{}' may not take a call to {}", callee.server(), rule->what);
 }
 
@@ -58,6 +67,7 @@ void NodeGate::pass(const pb::Identity& caller, Method method, std::string reque
   if ((roles_of(caller) & rule->callers) == 0 || !suits(*rule, caller)) {
     return reply(fail(Code::kDenied, "server '{}' may not {}", caller.server(), rule->what));
   }
+  if (Status current = check_lease(*rule, caller); !current) return reply(current.error());
   if (rule->scope == Rule::kWhole) return handler(std::move(request), std::move(reply));
   const auto inspector = inspectors_.find(method);
   if (inspector == inspectors_.end()) return reply(no_rule(method));

@@ -32,6 +32,7 @@ class NodeGate final : public Gate {
 
  private:
   bool suits(const Rule& rule, const pb::Identity& peer) const;
+  Status check_lease(const Rule& rule, const pb::Identity& peer) const;
   bool is_rationed(const pb::Identity& caller) const;
 
   GatedRuntime& runtime_;

@@ -47,6 +47,7 @@ constexpr auto kRules = std::to_array<Rule>({
     {control::kPresence,      "ask who is up",         kLedger,             kLedger},
     {control::kRelay,         "pass on heartbeats",    kLedger,             kLedger},
     {control::kSilences,      "ask who is silent",     kLedger,             kLedger},
+    {control::kTrust,         "ask who is expelled",   kLedger,             kLedger},
     {control::kProbe,         "see if it is alive",    kLedger,             kVerifier},
     {control::kJuniorSync,    "sync through it",       kTap,        kTap | kVerifier, Rule::kWhole, Rule::kOwnServer},
     {control::kInTouch,       "see if it is in touch", kTap,        kTap | kVerifier, Rule::kWhole, Rule::kOwnServer},
@@ -62,6 +63,9 @@ Roles roles_of(const pb::Identity& holder) {
   for (const pb::Identity::Node& node : holder.nodes()) roles |= 1U << node.role();
   return roles;
 }
+
+// The others are what a node needs in order to get in touch, or are judged by group 0's own state.
+bool Rule::is_leased() const { return (callers & kLedger) == 0 && host != kOwnServer; }
 
 const Rule* rule_for(Method method) {
   const auto* found = std::ranges::find(kRules, method, &Rule::method);

@@ -28,6 +28,9 @@ struct Rule {
   Roles callees = 0;
   Scope scope = kWhole;
   Host host = kDialled;
+
+  // Whether both ends must be within their control::kTrustLease.
+  bool is_leased() const;
 };
 
 // Null if there is none, and then nobody may make the call.

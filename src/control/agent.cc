@@ -68,11 +68,17 @@ void Agent::on_update(pb::SyncUpdate update, Nanos asked_at) {
   if (is_named) cluster_ = update.cluster();
   if (!update.more()) synced_at_ = asked_at;
   const bool trust_changed = learn_trust(update);
+  directory_.renew_trust(asked_at);
   const uint64_t before = directory_.whole_revision();
   learn(update);
   // Only a tap's cache holds chains, so only their news is worth a write.
   const bool chains_changed = is_tap(self_.role()) && update.has_keep();
   if (hooks_.save && (is_named || chains_changed || trust_changed || !update.groups().empty())) save(before);
+}
+
+void Agent::hear_of_trust(const pb::SyncUpdate& update, Nanos as_of) {
+  if (learn_trust(update) && hooks_.save) save(directory_.whole_revision());
+  directory_.renew_trust(as_of);
 }
 
 // A node starts again from its cache, so it has not confirmed a change until that is saved.

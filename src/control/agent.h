@@ -59,6 +59,9 @@ class Agent {
   // Another node speaks of a change that this one has not heard of.
   void expect_news() { uplink_.expect_news(); }
 
+  // Takes another ledger node's word of all expulsions up to that time: trust_relay.h.
+  void hear_of_trust(const pb::SyncUpdate& update, Nanos as_of);
+
  private:
   pb::SyncRequest request() const;
   void on_update(pb::SyncUpdate update, Nanos asked_at);

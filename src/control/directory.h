@@ -89,6 +89,10 @@ class Directory {
   // which. The operator's name is empty.
   std::map<std::string, uint64_t> withdrawn_since(uint64_t revision) const;
 
+  // Its Trust lacks no expulsion from before this time of the runtime's clock, which may be kLongAgo.
+  Nanos trust_as_of() const { return trust_as_of_; }
+  void renew_trust(Nanos as_of) { trust_as_of_ = std::max(trust_as_of_, as_of); }
+
   const Trust& trust() const { return trust_; }
   Trust& trust() { return trust_; }
   const std::map<ChainId, pb::ChainRecord>& chains() const { return chains_; }
@@ -108,6 +112,7 @@ class Directory {
   bool went_back_ = false;
   pb::ClusterSettings settings_;
   Trust trust_;
+  Nanos trust_as_of_ = kLongAgo;
   std::vector<std::string> draining_;
   std::set<std::string> short_of_room_;
   uint64_t last_withdrawal_ = 0;  // Of a tenant's token.

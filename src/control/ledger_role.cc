@@ -7,6 +7,7 @@
 #include "control/pushing.h"
 #include "control/replica_keeper.h"
 #include "control/status.h"
+#include "control/trust_relay.h"
 #include "control/unheard.h"
 #include "raft/beat.h"
 
@@ -40,6 +41,7 @@ LedgerRole::LedgerRole(Runtime& runtime, raft::Store& store, Options options)
   serve_status(runtime, host_, roster_, options.self.name());
   serve_unheard(host_, roster_);
   serve_audit(host_);
+  serve_trust(runtime, agent_.directory());
   serve_push_offers(runtime, host_);
   serve_commands();
   agent_.start(options.cache, options.identity.incarnation());
@@ -153,6 +155,7 @@ void LedgerRole::tick() {
   raft::after_beats(runtime_, kBeatsPerTick, [this] { tick(); });
   restater_.tick();
   certificate_clock_.tick();
+  ask_peers_for_trust(runtime_, host_, agent_);
   write_off_the_expelled();
   keep_replicas(host_, agent_.directory(), agent_.self());
   leader_spread_.tick(host_, agent_.directory(), agent_.self().name(), runtime_.now());

@@ -36,6 +36,7 @@ inline constexpr Method kInTouch = 67;     // Both are empty. It fails unless gr
 inline constexpr Method kRenew = 70;     // RenewalRequest -> Renewal
 inline constexpr Method kSilences = 76;  // Silences -> Silences
 inline constexpr Method kStanding = 75;  // Standing -> the same, signed
+inline constexpr Method kTrust = 77;     // An empty message -> TrustNews
 
 inline bool is_tap(pb::NodeSpec::Role role) {
   return role == pb::NodeSpec::TAGGER || role == pb::NodeSpec::WITNESS || role == pb::NodeSpec::EXIT;

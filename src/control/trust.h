@@ -10,6 +10,10 @@
 
 namespace cw::control {
 
+// A node that has had no word of expulsions for this long, or none since it started, deals with no other
+// server but to get that word. So an expulsion holds everywhere after this time, whatever is cut off.
+inline constexpr Nanos kTrustLease = 120 * kSecond;
+
 // Which of the authority's certificates still count. Group 0 decides it, and every node keeps a copy.
 //
 // Certificates age on a clock of their own, which group 0's leader moves (CertificateClock). No node judges

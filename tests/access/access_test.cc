@@ -358,7 +358,8 @@ TEST(Dialling, ARequestGoesOnlyToTheNamedHostInTheRoleThatServesIt) {
     const auto callee = io::NetRuntime::open(loop, {"127.0.0.1:0", credentials(role, host)});
     const auto caller =
         io::NetRuntime::open(loop, {.credentials = credentials(Role::kVerifier, "127.0.0.1")});
-    const control::Directory directory;
+    control::Directory directory;
+    directory.renew_trust(kForever);
     NodeGate gate(**caller, directory);
     std::string outcome;
     (*callee)->serve(method, [&](const std::string&, const Runtime::Reply& reply) {

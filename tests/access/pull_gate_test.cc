@@ -22,6 +22,7 @@ class PullGateTest : public testing::Test {
       spec.set_role(pb::NodeSpec::VERIFIER);
       verifier->certify(identity_for({&spec, 1}, 0, kSecond));
     }
+    directory_.renew_trust(kForever);
     assign(1, a_);
     assign(2, b_);
     tap_.serve(tap::kPull, [this](const std::string& request, const Runtime::Reply& reply) {

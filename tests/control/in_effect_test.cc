@@ -1,6 +1,5 @@
-#include <gtest/gtest-spi.h>
-
 #include "control/unheard.h"
+#include "tap/pull.h"
 #include "tests/control/operator_fixture.h"
 
 namespace cw::fleet {
@@ -86,13 +85,16 @@ TEST_F(InEffect, N2044_ADrainedTapKeepsItsChainsAndTakesNoOther) {
   EXPECT_EQ(apply({chain_spec(3, 0)}), "[]");
 }
 
-TEST_F(InEffect, Open_K67_ACutOffTapComesToRefuseAnExpelledServer) {
+TEST_F(InEffect, K67_ACutOffTapComesToRefuseAnExpelledServer) {
   const pb::Identity stolen = identity_of(fleet_.agent("verifier-1").self(), gateway_.wall());
   isolate("witness-0");
   EXPECT_EQ(send({"POST", "servers/server-1/expel"}).status, 200);
   fleet_.world().run_for(120 * kSecond);
-  const node::NodeGate gate(fleet_.process("witness-0"), fleet_.agent("witness-0").directory());
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(gate.standing(stolen)), "standing");
+  node::NodeGate gate(fleet_.process("witness-0"), fleet_.agent("witness-0").directory());
+  gate.inspect(tap::kPull, [](auto&&...) { ADD_FAILURE() << "the pull got past the gate"; });
+  std::string refusal;
+  gate.pass(stolen, tap::kPull, "", [&](const auto& answer) { refusal = answer.error().message; }, {});
+  EXPECT_THAT(refusal, HasSubstr("cannot tell who is expelled"));
 }
 
 TEST_F(InEffect, H613_ARemovalWaitsForEveryTagger) {
