@@ -1,6 +1,6 @@
 # U10: A chain that no verifier has ever taken up still raises no incident (N2682).
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A model that listed what the documents and tests of 27175e74 admit. What follows is from its list, and is not our own run.
@@ -17,3 +17,5 @@ We first meant to call it `coverage_lost`. That would be false whenever the back
 **Test.** `Stalls.U10_*`. We saw it fail without the fix. The earlier script passed, and is gone.
 
 **Left.** It was found as a dead tagger that raised no incident. That case passes, and the entry stays open for [N2682](N2682-chain-without-verifier-never-stalls.md).
+
+**Closed** with N2682.

@@ -169,11 +169,15 @@ bool has_role(const ClusterState& state, const std::string& name, pb::NodeSpec::
 void move_chain(Edit edit, const Command::Move& move) {
   ClusterState& state = edit.state;
   const pb::ChainRecord* old = state.chain(move.chain());
-  if (old == nullptr || old->retired() || old->verifier() == move.verifier()) return;
-  if (!has_role(state, move.verifier(), pb::NodeSpec::VERIFIER)) return;
+  if (old == nullptr || old->retired()) return;
+  const bool only_a_group = move.verifier().empty() && old->group() == kControlGroup;
+  if (!only_a_group &&
+      (old->verifier() == move.verifier() || !has_role(state, move.verifier(), pb::NodeSpec::VERIFIER)))
+    return;
   pb::ChainRecord record = *old;
   if (record.group() == kControlGroup) record.set_group(move.group());
   if (record.group() == kControlGroup || !state.groups().contains(record.group())) return;
+  if (only_a_group) return state.put(std::move(record));
   record.set_verifier(move.verifier());
   record.set_verifier_address(state.node(move.verifier())->spec().rpc_address());
   record.set_assignment(record.assignment() + 1);

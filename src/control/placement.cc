@@ -62,7 +62,7 @@ class Repairs {
       if (to == nullptr) to = pool_.lightest_spare();
       if (to == nullptr) to = pool_.heir_of(bundle, home, has_room(bundle));
       if (to == nullptr) to = home != nullptr ? home : pool_.heir_of(bundle, nullptr, anyone);
-      if (to != nullptr) give(bundle, *to);
+      to != nullptr ? give(bundle, *to) : give_only_a_group(bundle);
     }
   }
 
@@ -115,6 +115,16 @@ class Repairs {
   void give(const Bundle& bundle, const Verifier& to) {
     pool_.shift(bundle, nullptr, to);
     add_moves(moves_, bundle, to, groups_.pick(bundle));
+  }
+
+  // It is the group that tells the tenant of a stall.
+  void give_only_a_group(const Bundle& bundle) {
+    const uint32_t group = groups_.pick(bundle);
+    for (const ChainId id : bundle.chains) {
+      if (state_.placing(id).group != kControlGroup) continue;
+      moves_.emplace_back().set_chain(id);
+      moves_.back().set_group(group);
+    }
   }
 
   const ClusterState& state_;

@@ -283,7 +283,7 @@ bool Machine::tick(const pb::LedgerCommand::Tick& tick, Transaction& transaction
                              transaction.arrival(age));
     if (incidents.settle_blackouts()) chain->second.save(transaction.changes);
   }
-  tell_stalls(chains_, tick, transaction);
+  tell_stalls(chains_, layout_, tick, transaction);
   withdrawals_.add(tick.withdrawn(), transaction.changes);
   meta_.set_orders(std::max(meta_.orders(), tick.orders()));
   const bool ended = end_lists(chains_, tick, transaction);

@@ -229,8 +229,8 @@ void Service::tick(raft::GroupId group, bool routine) {
     const Machine& led = *machine(group);
     add_ages(led, now, *command.mutable_tick());
     leadership.stalls.look(
-        led.chains(), [&](const ChainList& chain) { return led.age(chain, now); }, led.clock_at(now),
-        *command.mutable_tick());
+        led.chains(), chains_given(group), [&](const ChainList& chain) { return led.age(chain, now); },
+        led.clock_at(now), *command.mutable_tick());
   }
   host_.propose(group, command.SerializeAsString(), [this, group](const Result<std::string>& bytes) {
     if (machine(group) == nullptr) return;

@@ -31,6 +31,11 @@ class Service {
   // While this is false of a group, its verifiers are told to try again. Ticks go on.
   std::function<bool(raft::GroupId)> has_room = [](raft::GroupId) { return true; };
 
+  // The chains that group 0 has given to a group, and not yet retired.
+  std::function<std::vector<ChainId>(raft::GroupId)> chains_given = [](raft::GroupId) {
+    return std::vector<ChainId>();
+  };
+
   // How long ago, on its clock, a group saved its last finding of a kind. Only its leader's word is current.
   std::optional<Nanos> finding_age(raft::GroupId group, Kind kind) const;
 

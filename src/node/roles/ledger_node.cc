@@ -81,6 +81,13 @@ LedgerNode::LedgerNode(GatedRuntime& runtime, raft::Store& store, Membership mem
   service_.has_room = [this](raft::GroupId group) {
     return has_room_for_verdicts(agent().directory(), group);
   };
+  service_.chains_given = [this](raft::GroupId group) {
+    std::vector<ChainId> given;
+    for (const auto& [id, record] : agent().directory().chains()) {
+      if (record.group() == group && !record.retired()) given.push_back(id);
+    }
+    return given;
+  };
   keep_exercising_disks();
 }
 

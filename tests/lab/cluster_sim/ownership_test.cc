@@ -177,6 +177,42 @@ TEST_P(IdleChain, IsCurrentAgainAfterALateClaimOfItsVerifiersLastLife) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, IdleChain, testing::Range(1, 4));
 
+// Syncs with group 0 get no answer, and all else passes.
+class OutOfTouch : public FirstChain {
+ protected:
+  OutOfTouch() { world_.run_for(15 * kSecond); }
+
+  void deafen(const std::function<bool(const std::string& address)>& is_deaf) {
+    world_.network().filter = [=](const sim::Packet& packet) {
+      return packet.method == control::kSync && packet.is_reply && is_deaf(packet.to) ? kForever : 0;
+    };
+  }
+
+  bool is_current_after(Nanos time) {
+    world_.run_for(time);
+    const auto [process, machine] = leader();
+    const ledger::Age age = machine->age(1, process->now());
+    return age > 0 && age < 2000;
+  }
+};
+
+TEST_P(OutOfTouch, K67_ALeaderGoesOnByItsPeersWordOfExpulsions) {
+  world_.network().weather = {};
+  const std::string deaf = leader().first->address();
+  deafen([&](const std::string& address) { return address == deaf; });
+  EXPECT_TRUE(is_current_after(control::kTrustLease + 20 * kSecond));
+}
+
+TEST_P(OutOfTouch, K67_ATapGivesItsLogsOnlyWithinItsLease) {
+  deafen([&](const std::string& address) { return address == path().tap(0).address(); });
+  EXPECT_TRUE(is_current_after(control::kTrustLease - 15 * kSecond));
+  EXPECT_FALSE(is_current_after(20 * kSecond));
+  world_.network().filter = {};
+  EXPECT_TRUE(is_current_after(20 * kSecond));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OutOfTouch, testing::Range(1, 4));
+
 using NewChain = FirstChain;
 
 TEST_P(NewChain, HasARecordOfTheBlocksThatItsTaggerLostWithItsDiskBeforeAnyVerifierRead) {
@@ -197,6 +233,17 @@ TEST_P(NewChain, HasARecordOfTheBlocksThatItsTaggerLostWithItsDiskBeforeAnyVerif
   EXPECT_TRUE(saved.front().open_ended);
   EXPECT_EQ(saved.front().reason, Reason::kTaggerRestarted);
   EXPECT_GE(saved.front().last_time, lost_at);
+}
+
+TEST_P(NewChain, N2682_IsToldAsStalledIfNoVerifierTakesItUp) {
+  for (Cluster::Node* node : cluster_.nodes_in(pb::NodeSpec::VERIFIER)) node->process->kill();
+  world_.run_for(60 * kSecond);
+  ASSERT_NE(record().group(), 0);
+  EXPECT_EQ(leader().second->chain(1).head().stalls(), 1);
+  for (Cluster::Node* node : cluster_.nodes_in(pb::NodeSpec::VERIFIER)) node->process->start();
+  cluster_.send_traffic(3 * kSecond);
+  world_.run_for(15 * kSecond);
+  EXPECT_FALSE(verdicts().empty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, NewChain, testing::Range(1, 4));
