@@ -1,6 +1,6 @@
 # G17: A short blackout of a pooled chain whose connections all go to different servers may raise no incident.
 
-Status: open
+Status: fixed
 
 Class: WRONG
 
@@ -21,8 +21,14 @@ Class: WRONG
 **Cost.** 2 bytes a round in the tagger's feed, and 4 in a stored verdict that has the print: one with policy drops, a thin pool's, and every 16th other. One packet a block is a sample, so a short blackout of a
 pooled chain whose every connection goes to another server may go untold. Its blocks still count the drops.
 
-**Test.** `tests/bugs/clients/scan_raises_blackout.py`, and `NewBlackouts.AScanIsNoneUntilAServiceThatPassedIsBlocked`.
+**The earlier test.** `tests/bugs/clients/scan_raises_blackout.py`, and `NewBlackouts.AScanIsNoneUntilAServiceThatPassedIsBlocked`.
 
 **Reopened.** This entry was "a scan of an idle tenant raises a blackout", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A short blackout of a pooled chain whose connections all go to different servers may raise no incident. Blocks still count the drops.
 
 **Test of what is open.** `tests/bugs/clients/blackout_of_many_servers_untold.py`, which is expected to fail. No `blackout` is raised. Only about 40 of its 150 blocked packets count as policy drops.
+
+**What closed it.** The tagger looks at the first 16 packets of each pool's block. If most of the last 32 different services share a port, a new server on that port gets the print of the port alone.
+We weighed splitting the stored 16 bits between port and address, but with 8 bits a scan of 40 ports would match in one case of seven. Leaving the address out always would make a scan of a tenant's other addresses a blackout.
+A chain with over 16 servers on one port can now take such a scan for one, if nothing at all passes for 2 s.
+
+**Test.** The same script, which we saw fail without the fix, and `PoolServices.*`.

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "tap/service_print.h"
-
 namespace cw::tap {
 namespace {
 
@@ -83,11 +81,18 @@ void Flows::admit_repeaters(const PackedPackets& run, std::span<Flow* const> kno
   }
 }
 
+void Flows::add_to_pool(const PackedPackets& run, size_t index, const Sighting& sighting) {
+  if (pool_.packets < PoolServices::kSampled) [[unlikely]] {
+    const uint16_t service = pool_services_.print(run.connection(index));
+    if (pool_.packets == 0) pool_service_ = service;
+  }
+  pool_.add(sighting);
+}
+
 [[gnu::flatten]] std::vector<Opened> Flows::account(const PackedPackets& run) {
   std::vector<Opened> opened;
   if (policy_ == pb::FLOWS_CHAIN) {
-    if (pool_.packets == 0 && !run.empty()) pool_service_ = service_print(run.connection(0));
-    for (size_t i = 0; i < run.size(); ++i) pool_.add(run.sighting(i));
+    for (size_t i = 0; i < run.size(); ++i) add_to_pool(run, i, run.sighting(i));
     return opened;
   }
 
@@ -112,8 +117,7 @@ void Flows::admit_repeaters(const PackedPackets& run, std::span<Flow* const> kno
       flow->block.mixed |= connection != flow->connection;
       continue;
     }
-    if (pool_.packets == 0) pool_service_ = service_print(run.connection(i));
-    pool_.add(sighting);
+    add_to_pool(run, i, sighting);
     if (on_probation && probation_.sustained(sighting.tag, sighting.time)) sustained.push_back(sighting);
   }
 

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "chain.pb.h"
+#include "tap/service_print.h"
 #include "tap/tag_table.h"
 #include "tap/tagger_probation.h"
 #include "tap/tagger_repeats.h"
@@ -100,6 +101,7 @@ class Flows {
   void remove(size_t place);
   std::array<Flow*, kMaxRunPackets> find_most(const PackedPackets& run);
   void admit_repeaters(const PackedPackets& run, std::span<Flow* const> known);
+  void add_to_pool(const PackedPackets& run, size_t index, const Sighting& sighting);
   Opened open_block(Flow& flow, const PackedPackets& run, size_t index);
   void close_block(uint64_t flow, Block& block, Tag tag, Closed& record);
   Waits waits_at(Nanos time) const;
@@ -110,6 +112,7 @@ class Flows {
   LogId log_;
   Block pool_;
   uint16_t pool_service_ = 0;
+  PoolServices pool_services_;
   std::vector<std::pair<Nanos, Waits>> waits_;  // Of the packets that were logged at each time.
   TagTable<Flow> flows_;
   Probation probation_;

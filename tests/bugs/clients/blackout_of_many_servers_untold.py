@@ -2,8 +2,7 @@
 
 Control: all go to one server.
 """
-# Open: G17
-# Shows: by timing
+# Fixed: G17
 
 import time
 
