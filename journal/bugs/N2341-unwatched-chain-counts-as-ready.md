@@ -1,6 +1,6 @@
 # N2341: `chain apply --wait` exits 0 for a chain in the kernel that its taps cannot watch.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs.
@@ -13,4 +13,10 @@ a running chain to such interfaces. The tagger's `/healthz` said 503, "a chain i
 **Tried, and undone.** The tap also listed each chain of which it lacked a point (6309f35d). The script passed. But then every change to such a chain exited 1, with or without `--wait`, though the manual
 lets a chain be applied before its interfaces exist. That broke both pilots. A fix must count missing points only for `--wait`.
 
-**Test.** `tests/bugs/operator/unwatched_chain_counts_as_ready.py`, which is expected to fail.
+**The earlier test.** `tests/bugs/operator/unwatched_chain_counts_as_ready.py`, which is expected to fail.
+
+**What closed it.** A tap reports the chains of which it lacks a point in a list of their own, and only a command with `--wait` goes by that.
+That alone broke both pilots again, since they do use `--wait`: one lists an instance whose guest is yet to come, and one tries a staged chain with a mistyped interface. Both are what the manual teaches.
+So one tap of each stage is enough, and a staged chain is left to `chain check`.
+
+**Test.** The same script, now marked as fixed. We saw it fail without the fix.

@@ -19,7 +19,10 @@ std::string new_key(Edit edit, const pb::Chain& chain) {
 }
 
 // The command is in full effect only once the chain is: unheard.h.
-void await_chain(Edit edit, ChainId id) { edit.result.mutable_audience()->add_chains(id); }
+void await_chain(Edit edit, ChainId id) {
+  edit.result.mutable_audience()->add_chains(id);
+  edit.result.mutable_audience()->set_watched(edit.command.apply().wait());
+}
 
 bool was_ever_changed(const pb::ChainRecord& record) { return record.history_size() > 1; }
 

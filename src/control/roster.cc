@@ -53,6 +53,7 @@ Roster::Entry& Roster::note(const ClusterState& state, const std::string& node, 
   entry.gone_back.assign(report.gone_back().begin(), report.gone_back().end());
   entry.caught_up.assign(report.caught_up().begin(), report.caught_up().end());
   entry.stranded = {report.stranded().begin(), report.stranded().end()};
+  entry.unattached = {report.unattached().begin(), report.unattached().end()};
   const size_t reporter = std::hash<std::string>()(node);
   for (const auto& load : report.loads()) {
     const pb::ChainRecord* chain = state.chain(load.chain());

@@ -52,6 +52,7 @@ class Roster {
     std::vector<ChainId> gone_back;
     std::vector<ChainId> caught_up;
     std::set<ChainId> stranded;
+    std::set<ChainId> unattached;
   };
 
   void hear(const ClusterState& state, const pb::SyncRequest& request, Nanos now);

@@ -36,8 +36,8 @@ void trim_report(const ClusterState& state, pb::SyncRequest& request) {
   for (auto* chains : {report.mutable_finished(), report.mutable_unreached(), report.mutable_gone_back(),
                        report.mutable_caught_up()})
     chains->Truncate(std::min(chains->size(), most));
-  report.mutable_stranded()->Truncate(
-      std::min<int>(report.stranded_size(), state.work(node.name()).chains.size()));
+  for (auto* chains : {report.mutable_stranded(), report.mutable_unattached()})
+    chains->Truncate(std::min<int>(chains->size(), state.work(node.name()).chains.size()));
   report.mutable_list_ends()->Resize(report.finished_size(), 0);
   if (report.loads_size() > most) report.mutable_loads()->DeleteSubrange(most, report.loads_size() - most);
 }

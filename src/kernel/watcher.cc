@@ -451,8 +451,9 @@ WatcherStats Watcher::stats() const {
   stats.chains = std::ranges::count(sides_, Side::kIn, [](const auto& each) { return each.first.second; });
   for (const auto& [id, since] : unwatched_) {
     const Status watched = check(id);
-    if (watched || sides_.at(id).removed || stats.unwatched++ > 0) continue;
-    stats.trouble = "a chain is not watched: " + watched.error().message;
+    if (watched || sides_.at(id).removed) continue;
+    stats.unattached.insert(id.first);
+    if (stats.unwatched++ == 0) stats.trouble = "a chain is not watched: " + watched.error().message;
   }
   for (const auto& [id, trouble] : bypassed_) {
     if (!check(id) || sides_.at(id).removed || stats.unwatched++ > 0) continue;

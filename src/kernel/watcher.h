@@ -26,8 +26,9 @@ struct WatcherStats {
   Reader::Stats ring;
   Gates::Stats gates;  // Tagger only.
   uint64_t chains = 0;
-  uint64_t unwatched = 0;  // Sides of chains, now.
-  std::string trouble;     // Why one of those is, or why a device of its own is missing. It names no chain.
+  uint64_t unwatched = 0;        // Sides of chains, now.
+  std::set<ChainId> unattached;  // The chains of those whose points it does not have.
+  std::string trouble;  // Why one of those is, or why a device of its own is missing. It names no chain.
 };
 
 // Watches one node's chains at their points, from the kernel. Whatever keeps it from seeing a chain's packets

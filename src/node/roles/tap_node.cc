@@ -50,6 +50,7 @@ TapNode::TapNode(GatedRuntime& runtime, std::unique_ptr<TapServer> server, Membe
                   [this](pb::NodeReport& report) {
                     const kernel::WatcherStats kernel = server_->stats().pump.kernel;
                     for (const auto& [chain, address] : server_->stranded()) report.add_stranded(chain);
+                    report.mutable_unattached()->Assign(kernel.unattached.begin(), kernel.unattached.end());
                     report.set_unwatched(kernel.unwatched > 0 || report.stranded_size() > 0);
                     report.set_unheld(kernel.gates.obstacle);
                   },

@@ -1,7 +1,6 @@
 """A chain is added with `--wait` at an interface that does not exist yet. With --control it exists."""
 
-# Open: N2341
-# Shows: by timing
+# Fixed: N2341
 
 import subprocess
 
