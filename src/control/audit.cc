@@ -30,6 +30,12 @@ void redact(google::protobuf::Message& message) {
   }
 }
 
+// Many receivers take their token in the path or the query.
+void keep_origin(std::string& url) {
+  const size_t end = url.find_first_of("/?", url.find("//") + 2);
+  if (end != std::string::npos) url.replace(end, std::string::npos, "/...");
+}
+
 // For a field of nanoseconds.
 class TimePrinter final : public google::protobuf::TextFormat::FastFieldValuePrinter {
  public:
@@ -72,6 +78,7 @@ void describe_for_audit(pb::ControlCommand& command) {
       command, pb::ControlCommand::descriptor()->FindOneofByName("action"));
   pb::ControlCommand shown = command;
   redact(shown);
+  if (shown.push().has_add()) keep_origin(*shown.mutable_push()->mutable_add()->mutable_url());
   google::protobuf::TextFormat::Printer printer;
   printer.SetSingleLineMode(true);
   printer.SetUseUtf8StringEscaping(true);

@@ -1,4 +1,5 @@
 #include "base/text.h"
+#include "control/audit.h"
 #include "control/protocol.h"
 #include "control/session.h"
 #include "control/token.h"
@@ -215,6 +216,16 @@ TEST_F(OperatorApi, H722_AnEntryIsCutOnlyAtItsThousandBytes) {
   };
   EXPECT_THAT(details_of("test"), testing::AllOf(HasSubstr("r30.test"), Not(HasSubstr("..."))));
   EXPECT_THAT(details_of("with.a.much.longer.name.test"), testing::EndsWith(" ..."));
+}
+
+TEST(Trail, N2961_LeavesOutThePathAndQueryOfAWebhook) {
+  for (const char* url : {"https://a.example:8443/T0KEN", "https://a.example:8443?key=T0KEN"}) {
+    pb::ControlCommand command;
+    command.mutable_push()->mutable_add()->set_url(url);
+    control::describe_for_audit(command);
+    EXPECT_THAT(command.author().details(), HasSubstr(R"("https://a.example:8443/...")"));
+    EXPECT_EQ(command.push().add().url(), url);
+  }
 }
 
 }  // namespace
