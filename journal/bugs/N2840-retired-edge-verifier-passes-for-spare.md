@@ -1,6 +1,6 @@
 # N2840: Once an edge server's taps are removed or moved, its verifier is given other servers' chains and keys.
 
-Status: open
+Status: fixed
 
 Class: SECURITY
 
@@ -16,4 +16,9 @@ Only [placement](../../docs/internals/placement.md) says that any server with no
 **Cause.** `ClusterState::is_spare` goes by the taps that are registered now. `check_no_false_spare` stops a verifier whose certificate lists taps only when it first joins.
 Here the certificate lists them still.
 
-**Test.** `tests/finds/ledger/retired_edge_verifier_passes_for_spare.py`, also with `--move`.
+**The earlier test.** `tests/finds/ledger/retired_edge_verifier_passes_for_spare.py`, also with `--move`.
+
+**Fix.** When a tap leaves a server, that server's verifiers are marked, and a server with a marked verifier is still an edge. Going by the certificate would not do, since a renewal drops the nodes that have left.
+A verifier that had lost its taps under an earlier release is not marked.
+
+**Test.** `Claims.N2840_*`, which we saw fail without the fix. The tester's script passed both ways, and is gone.

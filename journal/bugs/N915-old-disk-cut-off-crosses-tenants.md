@@ -1,6 +1,6 @@
 # N915: A tap with an old disk can still cross tenants on a VNI that an earlier release had given to a second tenant.
 
-Status: open
+Status: fixed
 Class: SECURITY
 
 **Found by.** A tester (a model) foresaw it, and a developer (a model) ran it.
@@ -13,7 +13,7 @@ Class: SECURITY
 
 **Fix.** [An inline path never changes](../fixed-paths.md).
 
-**Test.** `tests/bugs/verdicts/old_disk_exit_crosses_tenants.py` and `Commands.N915_AVniNeverGoesToAnotherTenant`.
+**The earlier test.** `tests/bugs/verdicts/old_disk_exit_crosses_tenants.py` and `Commands.N915_AVniNeverGoesToAnotherTenant`.
 
 **Reopened.** This entry was "the same as N914, with the cluster unreachable", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A tap with an old disk can still cross tenants on a VNI that an earlier release had given to a second tenant.
 
@@ -22,3 +22,8 @@ Class: SECURITY
 
 **It is no limit.** A second model agrees that the tap cannot tell. But the cluster can: at the upgrade, `note_vni_owners` walks every chain that ever had each VNI, so it sees which live inline chains are on one that another tenant had.
 The upgrade could name those, and not count as complete until each has a successor on a fresh VNI. An old disk then gets no packet of the second tenant. Today the operator is told nothing. This was read, and not built.
+
+**What closed it.** That was built. The upgrade notes each VNI that an inline chain of another tenant once had. No new inline chain may take it, and `status` is `degraded`, with their names, until each chain on one has had a successor.
+Only the operator can switch a sender to another VNI, so that is a step of the upgrade. The cluster cannot know of a former chain whose record retention has freed.
+
+**Test.** `Upgrade.N915_*`, which we saw fail without the fix. It replaces the test that was expected to fail, which asked the tap to tell an old disk from a long stop.

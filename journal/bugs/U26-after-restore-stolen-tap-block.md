@@ -1,6 +1,6 @@
 # U26: After a restore a stolen tap can block 10,000 unused VNIs, since its report is believed.
 
-Status: open
+Status: fixed
 Class: SECURITY
 
 **Found by.** A model that listed what the documents and tests of 27175e74 admit. What follows is from its list, and is not our own run.
@@ -12,4 +12,9 @@ chain that still runs could then go to another tenant elsewhere, and that chain 
 
 **What is left to try.** The cluster could seal each pair of tenant and VNI that it gives a tap, with a key that restores keep, and believe only sealed reports. Caches of earlier releases have no seals.
 
-**Test.** `Changeovers.Open_U26_*`, which is expected to fail. Its taps are honest, but the cluster has only their word.
+**The earlier test.** `Changeovers.Open_U26_*`, which is expected to fail. Its taps are honest, but the cluster has only their word.
+
+**What closed it.** The seals. A tap gets one with each chain, keeps it with the VNI, and shows it after a restore. A report with no good seal binds only the chains through that tap.
+So a stolen tap can keep only the VNIs that it was really given. The cost: a VNI that a tap last had under 0.5.0 is kept only at that tap.
+
+**Test.** `Changeovers.U26_*` puts a false VNI in a tap's cache. We saw it fail without the fix. The earlier test had honest taps, and asked the opposite of `AVniThatWasGivenOutAndUpSinceGoesToNoOtherTenant`.

@@ -32,18 +32,6 @@ const pb::NodeRecord* rival_of(const ClusterState& state, const pb::NodeSpec& no
   return nullptr;
 }
 
-// The cluster knows of a VNI that was given out after its backup only from the taps that had it.
-Status check_no_former_owner(const ClusterState& state, const pb::ChainSpec& spec) {
-  const auto end = state.former_vnis().lower_bound({spec.vni() + 1, "", ""});
-  for (auto at = state.former_vnis().lower_bound({spec.vni(), "", ""}); at != end; ++at) {
-    const auto& [vni, tenant, tap] = *at;
-    if (tenant == spec.tenant()) continue;
-    return fail(Code::kConflict, "VNI {} was given to tenant '{}' after the backup, says {}; use another",
-                vni, tenant, tap);
-  }
-  return {};
-}
-
 void end_orphan(ClusterState& state, uint32_t vni) {
   const auto found = state.orphans().find(vni);
   if (found == state.orphans().end()) return;
@@ -97,8 +85,6 @@ Status admit_name(const ClusterState& state, const pb::ChainSpec& spec, bool onl
   if (old != nullptr && only_new && !goes_live) return fail(Code::kConflict, "it already exists");
   if (old != nullptr && spec.staged() && !old->chain().staged())
     return fail(Code::kConflict, "it is live, and cannot be hidden from its tenant by `staged`");
-  const bool keeps_vni = old != nullptr && old->chain().vni() == spec.vni();
-  if (Status free = keeps_vni ? Status() : check_no_former_owner(state, spec); !free) return free;
   const pb::ChainRecord* holder = state.chain_with_vni(spec.vni());
   if (holder == nullptr || holder == old) return {};
   return fail(Code::kConflict, "VNI {} belongs to chain '{}' of tenant '{}'{}", spec.vni(),

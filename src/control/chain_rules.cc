@@ -4,6 +4,7 @@
 
 #include "base/point.h"
 #include "control/edit.h"
+#include "control/rollback.h"
 #include "control/spec_rules.h"
 
 namespace cw::control {
@@ -23,6 +24,22 @@ Status check_path(const pb::ChainRecord* old, const pb::Chain& chain) {
               "a path with an inline tap never changes ({}). Add a chain with the new path, under a new name "
               "and on a new VNI, with --wait; switch the sender to that VNI; then remove this chain",
               describe_change(old->chain(), chain));
+}
+
+// The cluster knows of a VNI that was given out after its backup only from the taps that had it. Without the
+// cluster's seal, a tap's word binds only the chains that go through it.
+Status check_no_former_owner(Edit edit, const pb::Chain& chain) {
+  const auto& all = edit.state.former_vnis();
+  const auto end = all.lower_bound({chain.vni() + 1, "", "", 0});
+  for (auto at = all.lower_bound({chain.vni(), "", "", 0}); at != end; ++at) {
+    const auto& [vni, tenant, tap, seal] = *at;
+    const bool binds = !edit.is_under(kEditionOfSealedVnis) || seal == vni_seal(edit.state, vni, tenant) ||
+                       tap_names(chain).contains(tap);
+    if (tenant == chain.tenant() || !binds) continue;
+    return fail(Code::kConflict, "VNI {} was given to tenant '{}' after the backup, says {}; use another",
+                vni, tenant, tap);
+  }
+  return {};
 }
 
 // A tap with old settings would pass a VNI's packets to its former chain's egress.
@@ -197,6 +214,7 @@ Status admit_chains(Edit edit, std::span<const pb::Chain> chains, const FindNode
     const pb::ChainRecord* old = state.chain(chain.tenant(), chain.name());
     const pb::Chain& before = old == nullptr ? pb::Chain::default_instance() : old->chain();
     Status admitted = check_path(old, chain);
+    if (admitted && before.vni() != chain.vni()) admitted = check_no_former_owner(edit, chain);
     if (admitted) admitted = check_vni(state, chain);
     if (admitted && edit.is_under(kEditionOfHeldTunnels))
       admitted = check_new_taps(state, before, chain, find_node);

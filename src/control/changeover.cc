@@ -11,8 +11,10 @@
 namespace cw::control {
 namespace {
 
-pb::Leftover leftover_of(const pb::Chain& chain, pb::Leftover::State state) {
+pb::Leftover leftover_of(const pb::ChainRecord& record, pb::Leftover::State state) {
+  const pb::Chain& chain = record.chain();
   pb::Leftover leftover;
+  leftover.set_seal(record.vni_seal());
   leftover.set_state(state);
   leftover.set_vni(chain.vni());
   leftover.set_tenant(chain.tenant());
@@ -51,7 +53,7 @@ void Changeover::load(pb::SyncUpdate& cache) {
     (declined ? declined_[leftover.chain()] : vnis_[leftover.vni()]) = leftover;
   }
   for (const pb::ChainRecord& record : cache.chains())
-    vnis_.try_emplace(record.chain().vni(), leftover_of(record.chain(), pb::Leftover::SERVED));
+    vnis_.try_emplace(record.chain().vni(), leftover_of(record, pb::Leftover::SERVED));
   changed_over_ = cache.changed_over();
 
   if (cache.incarnation() != incarnation_) {
@@ -65,12 +67,12 @@ void Changeover::load(pb::SyncUpdate& cache) {
       pb::ChainRecord& kept = *bare.add_chains();
       *kept.mutable_chain() = record.chain();
       kept.set_inherited(true);
+      kept.set_vni_seal(record.vni_seal());
     }
     cache = std::move(bare);
   }
   for (const pb::ChainRecord& record : cache.chains()) {
-    if (record.inherited())
-      running_[record.chain().id()] = leftover_of(record.chain(), pb::Leftover::RUNNING);
+    if (record.inherited()) running_[record.chain().id()] = leftover_of(record, pb::Leftover::RUNNING);
   }
   list_leftovers();
 }
@@ -113,12 +115,12 @@ void Changeover::sift(pb::SyncUpdate& update, const Directory& directory) {
       return true;
     }
     if (displaces_another_tenant || declines(record, directory)) {
-      declined_[chain.id()] = leftover_of(chain, pb::Leftover::DECLINED);
+      declined_[chain.id()] = leftover_of(record, pb::Leftover::DECLINED);
       return true;
     }
     declined_.erase(chain.id());
     running_.erase(chain.id());
-    vnis_[chain.vni()] = leftover_of(chain, pb::Leftover::SERVED);
+    vnis_[chain.vni()] = leftover_of(record, pb::Leftover::SERVED);
     return false;
   });
   keep_inherited(update, directory);

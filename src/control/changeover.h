@@ -16,8 +16,9 @@ namespace cw::control {
 // - It passes over the removal of a chain that it does not run, if that would displace one that it does.
 // - It declines any chain whose VNI was another tenant's here, or at whose points it runs another tenant's.
 //
-// It tells the cluster of all these, which shows them to the operator and keeps their VNIs for their tenants.
-// Nothing else rests on its word. A tap with an empty disk has nothing to keep, and takes what it is given.
+// It tells the cluster of all these, which shows them to the operator and keeps their VNIs for their tenants:
+// everywhere if they bear the cluster's seal, and otherwise at this tap. Nothing else rests on its word. A
+// tap with an empty disk has nothing to keep, and takes what it is given.
 class Changeover {
  public:
   Changeover(std::string tap, uint64_t incarnation) : tap_(std::move(tap)), incarnation_(incarnation) {

@@ -20,7 +20,7 @@ constexpr char kNode = 'n';
 constexpr char kSettings = 's';
 constexpr char kTenant = 't';
 constexpr char kVni = 'v';     // Its value is a tenant's name.
-constexpr char kCourse = 'w';  // Of a VNI. Its value is from course_of().
+constexpr char kCourse = 'w';  // Of a VNI. Its value is from course_of(), or empty if it has changed hands.
 constexpr char kExpulsion =
     'x';  // Then 's' for a server, 'n' for a node or 'm' for its moves, before the name.
 
@@ -171,6 +171,11 @@ const std::string* ClusterState::owner_of_vni(uint32_t vni) const { return find_
 
 const std::string* ClusterState::course_of_vni(uint32_t vni) const { return find_in(vni_courses_, vni); }
 
+bool ClusterState::has_changed_hands(uint32_t vni) const {
+  const std::string* course = course_of_vni(vni);
+  return course != nullptr && course->empty();
+}
+
 std::vector<const pb::ChainRecord*> ClusterState::chains_releasing(uint32_t vni) const {
   std::vector<const pb::ChainRecord*> records;
   for (auto at = by_former_vni_.lower_bound({vni, 0}); at != by_former_vni_.end() && at->first == vni; ++at)
@@ -207,9 +212,11 @@ const ClusterState::Work& ClusterState::work(const std::string& node) const {
   return found == nullptr ? none : *found;
 }
 
-bool ClusterState::has_taps(HostId host) const {
+bool ClusterState::is_edge(HostId host) const {
   const auto first = taps_by_host_.lower_bound({host, ""});
-  return first != taps_by_host_.end() && first->first == host;
+  return (first != taps_by_host_.end() && first->first == host) ||
+         std::ranges::any_of(verifiers_on(host),
+                             [&](const std::string* name) { return node(*name)->had_taps_beside(); });
 }
 
 std::vector<const std::string*> ClusterState::verifiers_on(HostId host) const {
@@ -238,7 +245,12 @@ void ClusterState::put(pb::ClusterSettings settings) {
 void ClusterState::put(pb::NodeRecord node) {
   const std::string name = node.spec().name();
   ++revision_;
-  if (const pb::NodeRecord* old = this->node(name)) unindex(*old);
+  const pb::NodeRecord* old = this->node(name);
+  if (old != nullptr && old->spec().host() != node.spec().host()) {
+    note_departure(old->spec());
+    node.clear_had_taps_beside();
+  }
+  if (old != nullptr) unindex(*old);
   unsaved_.put(key_of(kNode, name), node.SerializeAsString());
   index(nodes_[name] = std::move(node));
 }
@@ -300,7 +312,17 @@ void ClusterState::note_former_holders(const pb::ChainRecord& old, pb::ChainReco
   record.mutable_former_holders()->Assign(former.begin(), former.end());
 }
 
+void ClusterState::note_departure(const pb::NodeSpec& node) {
+  if (!is_tap(node.role())) return;
+  for (const std::string* name : verifiers_on(work(node.name()).host)) {
+    pb::NodeRecord& verifier = nodes_.at(*name);
+    verifier.set_had_taps_beside(true);
+    unsaved_.put(key_of(kNode, *name), verifier.SerializeAsString());
+  }
+}
+
 void ClusterState::erase_node(const std::string& name) {
+  note_departure(nodes_.at(name).spec());
   unindex(nodes_.at(name));
   ++revision_;
   unsaved_.erase(key_of(kNode, name));
@@ -337,8 +359,12 @@ void ClusterState::give_vni(uint32_t vni, const std::string& tenant) {
 
 void ClusterState::give_vni(const pb::Chain& chain) {
   give_vni(chain.vni(), chain.tenant());
-  if (has_inline_tap(chain))
+  if (has_inline_tap(chain) && !has_changed_hands(chain.vni()))
     unsaved_.put(key_of(kCourse, chain.vni()), vni_courses_[chain.vni()] = course_of(chain));
+}
+
+void ClusterState::note_changed_hands(uint32_t vni) {
+  unsaved_.put(key_of(kCourse, vni), vni_courses_[vni] = "");
 }
 
 std::string trail_key(const std::string& tenant, uint64_t number) {
@@ -394,8 +420,8 @@ void ClusterState::index(const pb::NodeRecord& record) {
   work.host = host_ids_.emplace(node.host(), host_ids_.size()).first->second;
   if (is_tap(node.role())) taps_by_host_.emplace(work.host, node.name());
   if (node.role() == pb::NodeSpec::VERIFIER) verifiers_by_host_.emplace(work.host, node.name());
-  hosts_without_taps_.erase(work.host);
-  if (!has_taps(work.host)) hosts_without_taps_.insert(work.host);
+  hosts_off_the_edge_.erase(work.host);
+  if (!is_edge(work.host)) hosts_off_the_edge_.insert(work.host);
   for (const ChainId id : work.chains) {
     Placing& placing = placings_[index_of(id).value()];
     if (chain(id)->chain().exit().node() == node.name()) placing.host = work.host;
@@ -407,7 +433,7 @@ void ClusterState::index(const pb::NodeRecord& record) {
   if (record.draining()) draining_.insert(node.name());
   for (const pb::Leftover& leftover : record.leftovers().list()) {
     if (leftover.state() != pb::Leftover::DECLINED)
-      former_vnis_.emplace(leftover.vni(), leftover.tenant(), node.name());
+      former_vnis_.emplace(leftover.vni(), leftover.tenant(), node.name(), leftover.seal());
   }
 }
 
@@ -417,9 +443,9 @@ void ClusterState::unindex(const pb::NodeRecord& record) {
   nodes_by_name_.erase(name);
   taps_by_host_.erase({host, name});
   verifiers_by_host_.erase({host, name});
-  if (!has_taps(host)) hosts_without_taps_.insert(host);
+  if (!is_edge(host)) hosts_off_the_edge_.insert(host);
   for (const pb::Leftover& leftover : record.leftovers().list())
-    former_vnis_.erase({leftover.vni(), leftover.tenant(), record.spec().name()});
+    former_vnis_.erase({leftover.vni(), leftover.tenant(), name, leftover.seal()});
 }
 
 void ClusterState::index(const pb::ChainRecord& record) {

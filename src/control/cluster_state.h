@@ -81,8 +81,8 @@ class ClusterState {
   const std::set<ChainId>& closing() const { return closing_; }  // Removed, and not yet retired.
   // By VNI, the chains that a restore of release 0.4.0 has lost, and that taps still forward.
   const std::map<uint32_t, ChainId>& orphans() const { return orphans_; }
-  // Each VNI that a tap had before a restore, with that tenant and that tap.
-  using FormerVni = std::tuple<uint32_t, std::string, std::string>;
+  // Each VNI that a tap had before a restore, with that tenant, that tap and the seal that it shows.
+  using FormerVni = std::tuple<uint32_t, std::string, std::string, uint64_t>;
   const std::set<FormerVni>& former_vnis() const { return former_vnis_; }
   const std::set<ChainId>& releasing() const { return releasing_; }  // Those that hold what they gave up.
   size_t chain_count(const std::string& tenant) const;
@@ -96,6 +96,8 @@ class ClusterState {
   const pb::ControlResult* answer_to(uint64_t command) const;
   const std::string* owner_of_vni(uint32_t vni) const;   // The tenant that has it, or ever had it.
   const std::string* course_of_vni(uint32_t vni) const;  // That of the last inline chain which had it.
+  // Whether an earlier release gave it to an inline chain of another tenant than its owner.
+  bool has_changed_hands(uint32_t vni) const;
 
   // How many answers it has ever remembered, and how many of the first it has forgotten.
   uint64_t answers() const { return answered_.empty() ? 0 : answered_.rbegin()->first + 1; }
@@ -108,13 +110,13 @@ class ClusterState {
   Rivals rivals_for(const std::string& server, Place place, const std::string& tenant) const;
 
   const Work& work(const std::string& node) const;
-  bool has_taps(HostId host) const;
+  bool is_edge(HostId host) const;  // It has taps, or a verifier that has outlasted them.
   std::vector<const std::string*> verifiers_on(HostId host) const;
-  const std::set<HostId>& hosts_without_taps() const { return hosts_without_taps_; }
+  const std::set<HostId>& hosts_off_the_edge() const { return hosts_off_the_edge_; }
   std::set<HostId> ledger_hosts() const;  // Of the ledger nodes that it admits.
-  // Whether a verifier there may be given any chain: its server has no taps, or has every key anyway.
+  // Whether a verifier there may be given any chain: its server is no edge, or has every key anyway.
   bool is_spare(HostId host, const std::set<HostId>& ledger_hosts) const {
-    return !has_taps(host) || ledger_hosts.contains(host);
+    return !is_edge(host) || ledger_hosts.contains(host);
   }
   size_t servers() const { return host_ids_.size(); }  // Some may since have lost all their nodes.
 
@@ -131,6 +133,7 @@ class ClusterState {
   void note_start(const std::string& tap, uint64_t life);
   void give_vni(uint32_t vni, const std::string& tenant);
   void give_vni(const pb::Chain& chain);
+  void note_changed_hands(uint32_t vni);
   void add_to_trail(const std::string& tenant, pb::AuditEntry entry);  // audit.h
 
   // Takes no revision, since no node needs to hear of it.
@@ -147,6 +150,7 @@ class ClusterState {
   std::optional<size_t> index_of(ChainId id) const;
   void index(const pb::NodeRecord& record);
   void unindex(const pb::NodeRecord& record);
+  void note_departure(const pb::NodeSpec& node);
   void index(const pb::ChainRecord& record);
   void unindex(const pb::ChainRecord& record);
   void note_former_holders(const pb::ChainRecord& old, pb::ChainRecord& record) const;
@@ -181,7 +185,7 @@ class ClusterState {
   std::unordered_map<std::string, HostId> host_ids_;
   std::set<std::pair<HostId, std::string>> taps_by_host_;
   std::set<std::pair<HostId, std::string>> verifiers_by_host_;
-  std::set<HostId> hosts_without_taps_;
+  std::set<HostId> hosts_off_the_edge_;
   std::vector<Placing> placings_;
   std::set<std::string> verifiers_;
   std::set<std::string> ledgers_;

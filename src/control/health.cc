@@ -54,7 +54,8 @@ void check_leftovers(pb::ClusterStatus& status, std::string_view what, pb::Lefto
 
 // A verifier's lag ends where its verdicts are saved, so it shows whatever holds them up. The other checks
 // are for chains that no verifier is working on, and for causes that the lag does not name.
-void judge_health(pb::ClusterStatus& status, std::vector<std::string> held_retentions) {
+void judge_health(pb::ClusterStatus& status, std::vector<std::string> held_retentions,
+                  std::vector<std::string> on_others_vnis) {
   check_groups(status, "groups with no leader", [](const auto& group) { return group.leader().empty(); });
   if (status.unowned_chains() > 0)
     status.add_problems(fmt::format("chains with no verifier that is up: {}", status.unowned_chains()));
@@ -72,6 +73,9 @@ void judge_health(pb::ClusterStatus& status, std::vector<std::string> held_reten
                   pb::Leftover::RUNNING);
   add_problem(status, "retention times that erase nothing since the restore; set each again with `retention`",
               std::move(held_retentions));
+  add_problem(status,
+              "inline chains on VNIs that another tenant once had; give each a successor on a new VNI",
+              std::move(on_others_vnis));
   check_nodes(status, "nodes whose disks are full", &pb::NodeStatus::disk_full);
   check_nodes(status, "ledger nodes with no room for verdicts; add room or shorten `retention`",
               [](const auto& node) { return node.room().is_short() && !node.disk_full(); });

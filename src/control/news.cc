@@ -55,8 +55,10 @@ void add_page(const ClusterState& state, const Changes& changes, uint64_t since,
       update.set_revision(std::prev(next)->first);
       return update.set_more(true);
     }
-    const pb::ChainRecord& record = *update.add_chains() =
+    pb::ChainRecord& record = *update.add_chains() =
         view_for(*state.chain(next->second), node, chains_at_restart);
+    if (is_tap(node.role()))
+      record.set_vni_seal(vni_seal(state, record.chain().vni(), record.chain().tenant()));
     bytes += std::max(record.ByteSizeLong(), kLeastRecordBytes);
   }
 }

@@ -36,6 +36,13 @@ std::string new_export_key(Edit edit) {
   return Key::from_bytes(edit.command.entropy())->derive("exports").to_bytes();
 }
 
+uint64_t vni_seal(const ClusterState& state, uint32_t vni, const std::string& tenant) {
+  const auto key = Key::from_bytes(state.settings().export_key());
+  if (!key) return 0;
+  const std::string seal = key->derive(fmt::format("VNI {} of tenant {}", vni, tenant)).to_bytes();
+  return Reader(seal).fixed(sizeof(uint64_t)) | 1;
+}
+
 pb::Mark mark_of(const ClusterState& state) {
   pb::Mark mark;
   mark.set_revision(state.revision());

@@ -14,8 +14,11 @@ namespace cw::control {
 inline constexpr std::string_view kWentBackAdvice =
     "the ledgers have gone back in time, so stop them and run `chainwitness restore --in-place`";
 
-// It seals marks and cursors, and signs exports. A cluster's seed makes it, or else its first pulse.
+// It seals marks, VNIs and cursors, and signs exports. A cluster's seed makes it, or else its first pulse.
 std::string new_export_key(Edit edit);
+
+// For a tap to show, after a restore, that the VNI was that tenant's. 0 until the cluster has made its key.
+uint64_t vni_seal(const ClusterState& state, uint32_t vni, const std::string& tenant);
 
 pb::Mark mark_of(const ClusterState& state);
 

@@ -11,6 +11,7 @@
 #include "control/replica_plan.h"
 #include "control/risks.h"
 #include "control/rollback.h"
+#include "control/upgrade.h"
 
 namespace cw::control {
 namespace {
@@ -173,7 +174,7 @@ pb::ClusterStatus make_status(const ClusterState& state, const Roster& roster, c
   if (!node.empty()) return status;
   if (const std::string& ahead = state.settings().went_back(); !ahead.empty())
     status.add_problems(fmt::format("{}; {} knows of later changes", kWentBackAdvice, ahead));
-  judge_health(status, held_retentions(state));
+  judge_health(status, held_retentions(state), chains_on_others_vnis(state));
   for (std::string& risk : list_risks(state)) status.add_risks(std::move(risk));
   return status;
 }

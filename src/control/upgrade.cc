@@ -42,14 +42,22 @@ void end_rollout(Edit edit, pb::ChainRecord record) {
 
 // Earlier releases let a VNI go to another tenant. It stays with the last one.
 void note_vni_owners(ClusterState& state) {
+  std::set<std::pair<uint32_t, std::string>> forwarded;
   for (const bool live : {false, true}) {
     for (const pb::ChainRecord& record : state.chains()) {
-      if (record.retired() == live || record.chain().tenant().empty()) continue;
+      const pb::Chain& chain = record.chain();
+      if (record.retired() == live || chain.tenant().empty()) continue;
       for (const pb::ChainRecord::GivenUp& former : record.given_up()) {
-        if (former.vni() != 0) state.give_vni(former.vni(), record.chain().tenant());
+        if (former.vni() == 0) continue;
+        state.give_vni(former.vni(), chain.tenant());
+        forwarded.emplace(former.vni(), chain.tenant());
       }
-      state.give_vni(record.chain());
+      state.give_vni(chain);
+      if (has_inline_tap(chain)) forwarded.emplace(chain.vni(), chain.tenant());
     }
+  }
+  for (const auto& [vni, tenant] : forwarded) {
+    if (*state.owner_of_vni(vni) != tenant) state.note_changed_hands(vni);
   }
 }
 
@@ -101,6 +109,16 @@ void migrate(Edit edit) {
   pb::ClusterSettings settings = state.settings();
   settings.set_edition(kEdition);
   state.put(std::move(settings));
+}
+
+std::vector<std::string> chains_on_others_vnis(const ClusterState& state) {
+  std::vector<std::string> names;
+  for (const auto& [name, id] : state.chains_by_name()) {
+    const pb::Chain& chain = state.chain(id)->chain();
+    if (state.has_changed_hands(chain.vni()) && !chain.removed() && has_inline_tap(chain))
+      names.push_back(fmt::format("{}/{} (VNI {})", chain.tenant(), chain.name(), chain.vni()));
+  }
+  return names;
 }
 
 Status apply_restatement(const pb::ControlCommand& command, const raft::View& saved, ClusterState& state,

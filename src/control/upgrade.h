@@ -15,6 +15,10 @@ bool awaits_upgrade(const ClusterState& state);
 // Brings what an earlier release stored into this one's form.
 void migrate(Edit edit);
 
+// The inline chains whose packets a tap with an old disk would send to another tenant. Only the operator can
+// switch a sender to a new VNI, so the upgrade is not complete until each has had a successor.
+std::vector<std::string> chains_on_others_vnis(const ClusterState& state);
+
 // Applies one step of a restatement to `state`, whose rows are in `saved`.
 Status apply_restatement(const pb::ControlCommand& command, const raft::View& saved, ClusterState& state,
                          raft::Batch& changes);

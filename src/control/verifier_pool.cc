@@ -28,7 +28,7 @@ VerifierPool::VerifierPool(const ClusterState& state, const Roster& roster, Nano
 VerifierPool::VerifierPool(const ClusterState& state, const Roster& roster, Nanos now,
                            const std::vector<ChainId>& chains)
     : state_(state), roster_(roster) {
-  std::set<ClusterState::HostId> hosts = state.hosts_without_taps();
+  std::set<ClusterState::HostId> hosts = state.hosts_off_the_edge();
   hosts.merge(state.ledger_hosts());
   for (const ChainId id : chains)
     hosts.insert({state.placing(id).host, state.placing(id).tagger_host,

@@ -225,11 +225,16 @@ TEST_F(Changeovers, AVniThatWasGivenOutAndUpSinceGoesToNoOtherTenant) {
   EXPECT_TRUE(apply(chain_of("globex", 77)));
 }
 
-TEST_F(Changeovers, Open_U26_ATapsWordKeepsNoVniFromAChainOnOtherServers) {
-  ASSERT_TRUE(apply(chain_of("globex", 77)));
-  remove("chain-50");
+TEST_F(Changeovers, U26_ATapsBareWordKeepsNoVniFromAChainOnOtherServers) {
+  fleet_.process("tagger-0").kill();
+  auto cache = parse_message<pb::SyncUpdate>(fleet_.cache("tagger-0"));
+  pb::Leftover& forged = *cache->add_leftovers() = pb::Leftover(cache->leftovers(0));
+  ASSERT_NE(forged.seal(), 0);
+  forged.set_vni(77);
+  fleet_.cache("tagger-0") = cache->SerializeAsString();
   restore();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(apply(chain_of("acme", 77, 1))), "chain_of");
+  EXPECT_FALSE(apply(chain_of("globex", 77, 0)));
+  EXPECT_TRUE(apply(chain_of("globex", 77, 1)));
 }
 
 TEST_F(Changeovers, N2646_ALostChainsTimeIsLostUntilItIsAddedAgain) {

@@ -148,6 +148,20 @@ TEST(Claims, K64_AnEdgeServerNeverGetsAnothersKey) {
   }
 }
 
+TEST(Claims, N2840_NorOnceItsTapsAreRemoved) {
+  Started fleet({.servers = 2, .spares = 0}, 1);
+  for (const char* tap : {"tagger-1", "witness-1", "exit-1"}) {
+    fleet.process(tap).kill();
+    pb::ControlCommand command;
+    command.set_expel_node(tap);
+    fleet.must(command);
+  }
+  fleet.process("verifier-0").power_off();
+  for (const std::string& ledger : fleet.ledgers()) fleet.process(ledger).restart();
+  fleet.world().run_for(30 * kSecond);
+  EXPECT_EQ(fleet.chain_events("verifier-1"), 0);
+}
+
 TEST(Claims, ALedgerServerInheritsThoughItHasTaps) {
   Started fleet({.servers = 2, .spares = 1}, 2);
   fleet.add(node_spec(pb::NodeSpec::WITNESS, 9, "store-0"));

@@ -1,7 +1,5 @@
 #include "control/upgrade.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "control/machine.h"
 #include "raft/saved_state.h"
 #include "tests/control/fixture.h"
@@ -108,8 +106,7 @@ TEST_F(Upgrade, H1107_TheKeyOfSessionsThatEarlierBackupsHaveIsReplaced) {
   EXPECT_NE(key, leaked);
 }
 
-TEST_F(Upgrade, Open_N915_AnOldDiskRunsNoChainOnAVniThatAnEarlierReleaseGaveAway) {
-  const std::string image = fleet_.cache("exit-0");
+TEST_F(Upgrade, N915_IsNotCompleteWhileAnInlineChainHasAVniThatWasAnothers) {
   upgrade_from([](ClusterState& state, const std::string&) {
     pb::ChainRecord first = *state.chain(1);
     pb::ChainRecord second = first;
@@ -119,16 +116,22 @@ TEST_F(Upgrade, Open_N915_AnOldDiskRunsNoChainOnAVniThatAnEarlierReleaseGaveAway
     second.mutable_chain()->set_id(state.next_chain_id());
     second.mutable_chain()->set_tenant("bolt");
     state.put(second);
+    pb::TenantRecord tenant;
+    tenant.set_name("bolt");
+    state.put(tenant);
   });
   ASSERT_LT(fleet_.time_until_in_step(30 * kSecond), kForever);
-  ASSERT_EQ(fleet_.held_by("exit-0"), nullptr);
-  sim::Process& exit = fleet_.process("exit-0");
-  exit.kill();
-  fleet_.cache("exit-0") = image;
-  fleet_.world().network().isolate(exit.address());
-  exit.start();
-  fleet_.world().run_for(kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fleet_.held_by("exit-0"), nullptr), "held_by");
+  fleet_.world().run_for(10 * kSecond);
+  EXPECT_THAT(fleet_.status()->problems(), testing::ElementsAre(testing::EndsWith(": bolt/chain-0 (VNI 1)")));
+  pb::ControlCommand command;
+  command.mutable_remove_chain()->set_name("chain-0");
+  fleet_.must(command);
+  fleet_.world().run_for(40 * kSecond);
+  EXPECT_EQ(fleet_.status()->health(), "healthy");
+  pb::ChainSpec again = chain_spec(0, 0);
+  again.set_tenant("bolt");
+  EXPECT_FALSE(fleet_.apply(again));
+  EXPECT_TRUE(fleet_.apply(watched(again)));
 }
 
 TEST_F(Upgrade, AChangeThatAwaitedANewInlineTapIsWithdrawn) {
