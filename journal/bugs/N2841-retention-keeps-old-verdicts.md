@@ -1,6 +1,6 @@
 # N2841: A first retention time keeps a chain's last verdicts for that whole time again, however old they are.
 
-Status: open
+Status: fixed
 
 Class: WRONG
 
@@ -16,4 +16,8 @@ It showed in 2 of 2 runs. The control, which sets the time first, passed.
 **Cause.** `expire` closes an open window by age only while its chain has a retention time. `ChainList::close_window` then dates the window by when it closes, not by its last verdict.
 By the code an open window holds up to 64 pages, and a restore's `skip_to` dates one anew too.
 
-**Test.** `tests/finds/ledger/retention_keeps_old_verdicts.py`.
+**The earlier test.** `tests/finds/ledger/retention_keeps_old_verdicts.py`.
+
+**Fix.** A window is as old as its last verdict, whenever it closes. One that closes overdue is erased by the next tick, which follows at once.
+
+**Test.** `MachineTest.N2841_*`, which we saw fail without the fix. The tester's script passed, and is gone.

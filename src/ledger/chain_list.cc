@@ -190,8 +190,11 @@ void ChainList::close_window(Transaction& transaction) {
   seal_time_index(id_, head_, changes);
   changes.put(RowKey(Table::kWindow, id_) / window_.end, pack(window_));
 
-  // The clock is as old as its last tick, so the window's age counts from the latest that the next may show.
-  const Nanos closed_by = transaction.meta.clock() + kLongestTick;
+  // It is as old as its last verdict. The clock was then as old as its last tick, so the age counts from the
+  // latest that the next may have shown.
+  const bool is_dated = transaction.rules > 0 && head_.has_indexed_from();
+  const Nanos closed_by = (is_dated ? head_.grew_at() : transaction.meta.clock()) + kLongestTick;
+  for (Nanos& passed : *transaction.meta.mutable_expired_to()) passed = std::min(passed, closed_by);
   changes.put(RowKey(Table::kWindowAge) / closed_by / window_.end / id_, pack(window_));
 
   window_ = Zone::at(window_.end);

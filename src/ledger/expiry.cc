@@ -171,6 +171,7 @@ bool expire(Chains& chains, const pb::LedgerCommand::Tick& tick, Transaction& tr
     erase_windows(chains, tick, retention, transaction.meta.mutable_expired_to()->at(index++), budget,
                   transaction);
   if (index == 0) return false;
+  bool overdue = false;
   for (auto& [id, chain] : chains) {
     if (!budget.left()) break;
     const Nanos retention = retention_of(id, tick);
@@ -182,12 +183,13 @@ bool expire(Chains& chains, const pb::LedgerCommand::Tick& tick, Transaction& tr
     const bool closes = chain.has_open_verdicts() && open_for >= std::min(retention, kLongestOpenWindow);
     if (closes) chain.close_window(transaction);
     pb::ChainHead& head = chain.head();
+    overdue |= closes && head.has_indexed_from() && head.grew_at() + kLongestTick <= clock - retention;
     const bool ends = head.has_retired_at() && !head.erased() && head.retired_at() <= clock - retention &&
                       is_empty(chain, transaction.rows);
     if (ends) head.set_erased(true);
     if (closes || erased || ends) chain.save(transaction.changes);
   }
-  return !budget.left();
+  return overdue || !budget.left();
 }
 
 }  // namespace cw::ledger

@@ -110,6 +110,14 @@ TEST_F(MachineTest, KeepsVerdictsForGoodWithNoRetentionTime) {
   EXPECT_EQ(machine().chain(kChain).head().oldest_sequence(), 0);
 }
 
+TEST_F(MachineTest, N2841_AFirstRetentionTimeErasesAnOldOpenWindowAtOnce) {
+  set_time(kSecond, kSecond);
+  append({clean(0, 0)});
+  set_time(1000 * kSecond, 1000 * kSecond);
+  for (int i = 0; i < 2; ++i) tick(0, 100 * kSecond);
+  EXPECT_EQ(machine().chain(kChain).head().oldest_sequence(), 1);
+}
+
 TEST_F(MachineTest, OneLongTickCannotExpireNewVerdicts) {
   for (uint64_t block = 0; block < 40; ++block) append({clean(0, block)});
   tick(1'000'000 * kSecond, kSecond);
