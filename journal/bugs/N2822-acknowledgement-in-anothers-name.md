@@ -1,6 +1,6 @@
 # N2822: An acknowledgement with no note widens another author's, in that author's name, and its own author is recorded nowhere.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 518afbab.
@@ -11,4 +11,8 @@ At 150 packets, 75 times what Ann saw, the incident and the signed report say th
 
 **Cause.** Only read. With `only_confirms`, `add_acknowledgement` (ledger/acknowledgement.cc) keeps the last author, time and note, and raises its `harm` and `severity`. An empty note takes that path whoever sends it. It came with the fix of H1203.
 
-**Test.** `tests/bugs/clients/acknowledgement_in_anothers_name.py`.
+**The earlier test.** `tests/bugs/clients/acknowledgement_in_anothers_name.py`.
+
+**Fix.** Only its own author confirms an acknowledgement. Another's takes its place, and the earlier note moves to `other_notes`.
+
+**Test.** The same script, now marked as fixed.

@@ -57,9 +57,8 @@ Status add_acknowledgement(const pb::Acknowledge& asked, pb::Incident& incident)
 
   std::vector<Acknowledgement> earlier;
   std::ranges::copy_if(incident.earlier_notes(), std::back_inserter(earlier), stays);
-  const bool only_confirms =
-      stays(last) && covers(last, incident) &&
-      (given.note().empty() || (given.note() == last.note() && given.by() == last.by()));
+  const bool only_confirms = stays(last) && covers(last, incident) && given.by() == last.by() &&
+                             (given.note().empty() || given.note() == last.note());
   if (stays(last) && !only_confirms) earlier.push_back(last);
   if (std::ranges::count(earlier, given.of_provider(), &Acknowledgement::of_provider) > kMaxEarlierNotes) {
     const auto own = std::ranges::find(earlier, given.by(), &Acknowledgement::by);

@@ -69,6 +69,8 @@ class Commands(unittest.TestCase):
         tampered("calls", "drop")
         line = run("incidents", "--type", "drop", "--chain", "calls").stdout
         self.assertRegex(line, "calls drop: 1 packet dropped between firewall and ids")
+        run("acknowledge", line.split()[-1].rstrip("]"), "--seen-severity=info", "--seen-packets=1")  # N2962
+        self.assertIn("1 packet", run("incidents", "--type", "drop", "--chain", "calls", "--unacknowledged").stdout)
         run("acknowledge", line.split()[-1].rstrip("]"), "a\nnote")
         self.assertIn('acknowledged: "a\\nnote"]', run("incidents", "--type", "drop").stdout)
         self.assertEqual(run("incidents", "--type", "drop", "--chain", "calls", "--unacknowledged").stdout, "")

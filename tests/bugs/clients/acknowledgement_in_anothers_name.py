@@ -4,7 +4,7 @@ say that Ann has acknowledged it, and nothing names Bob.
 With `--control` Bob gives a note.
 """
 
-# Open: N2822
+# Fixed: N2822
 
 import json
 import time
