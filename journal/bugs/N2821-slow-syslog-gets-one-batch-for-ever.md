@@ -1,6 +1,6 @@
 # N2821: Once 100 incidents wait, a syslog receiver that reads under 10 a second gets those again and again, and never a later one.
 
-Status: open
+Status: fixed
 Class: LOSS
 
 **Found by.** A tester (a model), on the real programs of 518afbab.
@@ -12,4 +12,8 @@ In the control it reads 12 a second, and all 121 came once.
 
 **Cause.** Only read. `Errand::log_all` sends a whole page of up to 100, and gives it one `kStepLimit` of 10 s. After that none counts as delivered, and the next try is as large.
 
-**Test.** `tests/bugs/clients/slow_syslog_gets_one_batch_for_ever.py`.
+**The earlier test.** `tests/bugs/clients/slow_syslog_gets_one_batch_for_ever.py`.
+
+**Fix.** A batch that takes over 2 s makes the next one as small as would have taken 1 s. Quick ones double it again. A longer time limit would only have moved the edge.
+
+**Test.** `Subscriptions.N2820_N2821_*`, which we saw fail without the fix. The tester's script passed, and is gone.

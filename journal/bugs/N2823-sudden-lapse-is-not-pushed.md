@@ -1,6 +1,6 @@
 # N2823: Tampering that grows from 1 acknowledged packet to 10,001 is never pushed again, if its first growth already ends the acknowledgement.
 
-Status: open
+Status: fixed
 Class: LATE
 
 **Found by.** A tester (a model), on the real programs of 518afbab.
@@ -11,4 +11,8 @@ In the control one more packet is altered after the acknowledgement, and it came
 
 **Cause.** Only read. An acknowledgement is no growth, so `Subscription` learns of it only from a growth that it still covers. If the first growth that it reads is already tenfold, `told_` has the same type and severity, and `is_due` says no. The fewer packets were acknowledged, the likelier that is.
 
-**Test.** `tests/bugs/clients/sudden_lapse_is_not_pushed.py`.
+**The earlier test.** `tests/bugs/clients/sudden_lapse_is_not_pushed.py`.
+
+**Fix.** The gateway reads from the incident itself that it has outgrown an acknowledgement, and that is part of what a destination has been told. It replaces the memory of having seen the incident acknowledged.
+
+**Test.** The same script, now marked as fixed.

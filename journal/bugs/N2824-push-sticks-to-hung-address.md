@@ -1,6 +1,6 @@
 # N2824: While the server at a receiver's first address hangs, nothing is pushed to the sound one at its second.
 
-Status: open
+Status: fixed
 Class: LATE
 
 **Found by.** A tester (a model), on the real programs of 518afbab.
@@ -11,4 +11,8 @@ In the control the first refuses connections, and the second gets the incident.
 
 **Cause.** Only read. `Errand::connect` goes on to the next address only if TCP fails, and each try begins with the first. A name server that rotates its answers would hide this.
 
-**Test.** `tests/bugs/clients/push_sticks_to_hung_address.py`.
+**The earlier test.** `tests/bugs/clients/push_sticks_to_hung_address.py`.
+
+**Fix.** After a try that delivers nothing, the next begins at the next address, and stays there while that works.
+
+**Test.** `Subscriptions.N2824_*`, and the same script, now marked as fixed.

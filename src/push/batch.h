@@ -15,7 +15,8 @@ struct Batch {
   std::string authorities;  // PEM. Empty: the system's.
   std::string secret;
   std::vector<Json> incidents;
-  std::stop_token stop;  // Ends the delivery at once.
+  std::stop_token stop;      // Ends the delivery at once.
+  size_t first_address = 0;  // Which of the receiver's is tried first, counting round.
 };
 
 struct Receipt {

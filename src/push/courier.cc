@@ -114,6 +114,8 @@ class Errand : public std::enable_shared_from_this<Errand> {
       return !parsed || !batch_.allowance.admits(batch_.receiver.address, *parsed);
     });
     if (addresses.empty()) throw std::runtime_error("the operator allows none of its addresses");
+    std::ranges::rotate(addresses,
+                        addresses.begin() + static_cast<ptrdiff_t>(batch_.first_address % addresses.size()));
     addresses.resize(std::min(addresses.size(), kMaxAddresses));
     boost::system::error_code error;
     for (const asio::ip::address& address : addresses) {

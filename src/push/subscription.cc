@@ -9,13 +9,14 @@ constexpr Nanos kPollPause = kSecond;
 constexpr Nanos kLongestInOrder = 2 * kSecond;
 constexpr Nanos kTimeToSave =
     5 * kSecond;  // From a block's first packet to its verdict, unless the chain is behind.
+constexpr Nanos kTimeForABatch = kSecond;
 constexpr int kMostPausesToRetry = 3;
 constexpr int kMostToldSaved = 256;          // Over two pages.
 constexpr const char* kEveryIncident = "*";  // As the id in a saved Told.
 
 std::string id_of(const Json& incident) { return incident.value("id", ""); }
 std::string standing_of(const Json& incident) {
-  return incident.value("type", "") + incident.value("severity", "");
+  return incident.value("type", "") + incident.value("severity", "") + incident.value(kLapsed, "");
 }
 
 bool is_critical(const Json& incident) {
@@ -94,9 +95,8 @@ void Subscription::send(News news) {
                           notice_of_expiry(tenant_, destination_.progress().cursor()));
   unsaved_ |= !news.incidents.empty() && failures_ == 0;
   for (const Json& incident : news.incidents) {
-    if (const auto told = told_.find(id_of(incident));
-        told != told_.end() && incident.contains("acknowledged") && !is_due(incident))
-      told->second = {standing_of(incident) + " acknowledged", world_.runtime.now()};
+    const auto told = told_.find(id_of(incident));
+    if (told != told_.end() && incident.contains("acknowledged")) told->second.at = world_.runtime.now();
   }
   std::erase_if(news.incidents, [&](const Json& incident) { return !is_due(incident); });
   if (news.incidents.empty()) return take(news, {});
@@ -106,11 +106,31 @@ void Subscription::send(News news) {
   if (!receiver || !allowance || !allowance->admits(receiver->address))
     return take(news, {0, "the operator no longer allows this receiver"});
   delivery_ = {};
-  Batch batch{std::move(*receiver),  std::move(*allowance), destination_.ca(),
-              destination_.secret(), news.incidents,        delivery_.get_token()};
-  world_.deliver(std::move(batch), [this, alive = weak_from_this(), news](const Receipt& receipt) {
-    if (!alive.expired()) take(news, receipt);
+  const auto count = std::min(std::ssize(news.incidents), most_at_once_);
+  Batch batch{std::move(*receiver),
+              std::move(*allowance),
+              destination_.ca(),
+              destination_.secret(),
+              std::vector(news.incidents.begin(), news.incidents.begin() + count),
+              delivery_.get_token(),
+              first_address_};
+  for (Json& incident : batch.incidents) incident.erase(kLapsed);
+  world_.deliver(std::move(batch), [this, alive = weak_from_this(), news, count,
+                                    began = world_.runtime.now()](Receipt receipt) {
+    if (alive.expired()) return;
+    if (std::cmp_equal(receipt.delivered, count)) receipt.error.clear();
+    pace(count, began, receipt);
+    take(news, receipt);
   });
+}
+
+// Syslog takes all of a batch or none, so the batch must suit the receiver's speed.
+void Subscription::pace(ptrdiff_t sent, Nanos began, const Receipt& receipt) {
+  const Nanos took = std::max(world_.runtime.now() - began, kMillisecond);
+  const ptrdiff_t fitting = std::max<ptrdiff_t>(sent * kTimeForABatch / took, 1);
+  most_at_once_ = took > 2 * kTimeForABatch ? fitting : std::max(most_at_once_, 2 * sent);
+  if (receipt.delivered > 0) busy_from_ = std::min(busy_from_, began);
+  if (receipt.delivered == 0 && !receipt.error.empty()) ++first_address_;
 }
 
 void Subscription::take(const News& news, const Receipt& receipt) {
@@ -126,10 +146,12 @@ void Subscription::take(const News& news, const Receipt& receipt) {
                    ? "some of its incidents cannot be read: the ledger does not answer"
                    : error);
   failures_ = error.empty() ? 0 : failures_ + 1;
-  if (!whole) {
-    busy_from_ = error.empty() ? std::min(busy_from_, now) : kForever;
-    looks_ahead_ |= busy_from_ < now - kLongestInOrder && !is_critical(news.incidents[receipt.delivered]);
+  const auto look_ahead_if_slow = [&] {
+    looks_ahead_ |= receipt.delivered > 0 && busy_from_ < now - kLongestInOrder;
     if (looks_ahead_ && !ahead_) ahead_ = progress.cursor();
+  };
+  if (!whole) {
+    if (!is_critical(news.incidents[receipt.delivered])) look_ahead_if_slow();
     return poll_after(std::min(failures_, kMostPausesToRetry) * kPollPause);
   }
   if (looks_ahead_) {
@@ -144,6 +166,7 @@ void Subscription::take(const News& news, const Receipt& receipt) {
     busy_from_ = kForever;
   }
   progress.set_cursor(news.cursor);
+  look_ahead_if_slow();
   if (!news.more && !news.partial) all_told_at_ = read_at_;
   poll_after(news.more ? 0 : kPollPause);
 }

@@ -8,6 +8,9 @@
 
 namespace cw::push {
 
+// A member of an incident in News that is not sent on: the time of an acknowledgement that it has outgrown.
+inline constexpr const char* kLapsed = "lapsed";
+
 // A tenant's incidents after a cursor, as the API gives them.
 struct News {
   std::vector<Json> incidents;
@@ -24,8 +27,8 @@ using ReadNews = std::function<void(const std::string& tenant, const std::option
 // Serves one destination for as long as it is held. The ledger is its queue: the cursor passes an incident
 // only once the receiver has taken it.
 //
-// An incident is sent when it is new, when its type or severity changes, when its acknowledgement is seen to
-// lapse, and every kRemindAfter while it grows unacknowledged. One that grows moves to the end of the feed,
+// An incident is sent when it is new, when its type or severity changes, when its acknowledgement lapses,
+// and every kRemindAfter while it grows unacknowledged. One that grows moves to the end of the feed,
 // so while slighter ones wait, a second cursor runs ahead for the critical.
 class Subscription : public std::enable_shared_from_this<Subscription> {
  public:
@@ -54,13 +57,14 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
 
  private:
   struct Told {
-    std::string as;  // Its type and severity, and whether it has since been seen acknowledged.
+    std::string as;  // Its type and severity, and its kLapsed.
     Nanos at = 0;
   };
 
   void poll_after(Nanos delay);
   void send(News news);
   bool is_due(const Json& incident) const;
+  void pace(ptrdiff_t sent, Nanos began, const Receipt& receipt);
   void take(const News& news, const Receipt& receipt);
   void note_outcome(const std::string& error);
 
@@ -74,6 +78,8 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   Nanos all_told_at_ = 0;             // and when the last did that left nothing to send.
   std::optional<std::string> ahead_;
   Nanos busy_from_ = kForever;  // Since when the receiver has been taking a backlog.
+  ptrdiff_t most_at_once_ = 100;
+  size_t first_address_ = destination_.progress().error().empty() ? 0 : 1;
   bool looks_ahead_ = false;
   std::stop_source delivery_;
   int failures_ = 0;  // In a row.

@@ -79,7 +79,8 @@ class Rsyslog:
                 module(load="imtcp" StreamDriver.Name="ossl" StreamDriver.Mode="1" StreamDriver.AuthMode="anon")
                 input(type="imtcp" port="6514" address="127.0.0.1")
                 template(name="parts" type="string" string="%syslogseverity-text% %msgid% %msg%\\n")
-                if $app-name == "chainwitness" then action(type="omfile" file="{self.path}.log" template="parts")
+                if $app-name == "chainwitness" or $msg contains "] start" then
+                    action(type="omfile" file="{self.path}.log" template="parts")
                 """
             )
 
@@ -87,7 +88,11 @@ class Rsyslog:
         unpacked = os.path.dirname(os.environ["CHAINWITNESS"]) + "/unpacked/usr"  # By `make test`.
         words = [unpacked + "/sbin/rsyslogd", "-n", "-iNONE", "-f", self.path + ".conf"]
         words += ["-M", unpacked + "/lib/x86_64-linux-gnu/rsyslog"]
+        size = os.path.getsize(self.path + ".log")
         self.process = subprocess.Popen(words, env={**os.environ, "RSYSLOG_DFLT_LOG_INTERNAL": "1"})
+        # N2721: it closes each connection twice, and so may close its log if it opens that only then.
+        while os.path.getsize(self.path + ".log") == size and self.process.poll() is None:
+            time.sleep(0.05)
         return self.process
 
     def stop(self):
@@ -97,6 +102,8 @@ class Rsyslog:
     def incidents(self):
         found = []
         for line in open(self.path + ".log").read().split("\n")[:-1]:
+            if line.endswith("] start"):
+                continue
             severity, kind, text = line.split(" ", 2)
             found.append(json.loads(text))
             assert found[-1]["severity"].startswith(severity) and found[-1]["type"] == kind, line

@@ -50,6 +50,7 @@ class Subscriptions : public testing::Test {
 
   void deliver(const Batch& batch, const std::function<void(Receipt)>& done) {
     last_stop = batch.stop;
+    if (before_delivery) before_delivery(batch);
     const size_t taken = std::min(batch.incidents.size(), takes);
     for (size_t i = 0; i < taken; ++i) received.push_back(batch.incidents[i]["id"]);
     parts.runtime.after(delay, [=, this] { done({taken, cause}); });
@@ -66,6 +67,7 @@ class Subscriptions : public testing::Test {
   std::string cause = "refused";  // Of not taking all.
   Nanos delay = kMillisecond;
   std::stop_token last_stop;
+  std::function<void(const Batch&)> before_delivery;
 };
 
 TEST_F(Subscriptions, DeliverAllInOrderAfterAnHoursOutage) {
@@ -186,6 +188,7 @@ TEST_F(Subscriptions, N2622_SendAnIncidentWhoseAcknowledgementHasLapsed) {
     world.run_for(10 * kSecond);
   }
   raise("a");
+  feed.back()[kLapsed] = format_time(acknowledged_at);
   world.run_for(3 * kSecond);
   EXPECT_THAT(received, ElementsAre("a", "a"));
 }
@@ -250,6 +253,44 @@ TEST_F(Subscriptions, N2683_KeepTheOrderForAQuickReceiverThatTakesOneAtATime) {
   subscribe();
   world.run_for(10 * kSecond);
   EXPECT_THAT(received, ElementsAre("a", "b", "c", "d"));
+}
+
+TEST_F(Subscriptions, N2820_N2821_SuitTheirBatchesToASlowSyslogReceiver) {
+  before_delivery = [&](const Batch& batch) {
+    delay = std::min(std::ssize(batch.incidents) * 125 * kMillisecond, 10 * kSecond);
+    takes = delay < 10 * kSecond ? SIZE_MAX : 0;
+  };
+  for (int n = 0; n < 900; ++n) raise(std::to_string(n), "info");
+  subscribe();
+  world.run_for(20 * kSecond);
+  raise("grave");
+  world.run_for(5 * kSecond);
+  EXPECT_THAT(received, testing::Contains("grave"));
+  world.run_for(200 * kSecond);
+  EXPECT_EQ(received.size(), 901);
+}
+
+TEST_F(Subscriptions, N2820_LookAheadForAReceiverThatLimitsItsRateOrTakesWholePages) {
+  for (const size_t at_once : {20, 100}) {
+    takes = at_once;
+    delay = 500 * kMillisecond;
+    feed.clear();
+    received.clear();
+    for (int n = 0; n < 9000; ++n) raise(std::to_string(n), "info");
+    raise("grave");
+    subscribe();
+    world.run_for(9 * kSecond);
+    EXPECT_THAT(received, testing::Contains("grave")) << at_once;
+  }
+}
+
+TEST_F(Subscriptions, N2824_GoOnToTheNextAddressAndStayThere) {
+  before_delivery = [&](const Batch& batch) { takes = batch.first_address % 2; };
+  raise("a");
+  raise("b");
+  subscribe();
+  world.run_for(5 * kSecond);
+  EXPECT_THAT(received, ElementsAre("a", "b"));
 }
 
 }  // namespace

@@ -33,6 +33,10 @@ void TenantApi::read_news(const std::string& tenant, const std::optional<std::st
     for (const FeedItem& item : page->items) {
       news.incidents.push_back(incidents_.json_of(item, share));
       news.incidents.back()["tenant"] = share.tenant;
+      const auto* incident = std::get_if<pb::Incident>(&item.what);
+      if (incident != nullptr && incident->has_acknowledgement() &&
+          !news.incidents.back().contains("acknowledged"))
+        news.incidents.back()[push::kLapsed] = format_time(incident->acknowledgement().time());
     }
     done(std::move(news));
   });

@@ -3,7 +3,7 @@
 With `--control` the first server is gone, so that its port refuses connections.
 """
 
-# Open: N2824
+# Fixed: N2824
 
 import pathlib
 import socket

@@ -3,7 +3,7 @@
 With `--control` one more packet is altered between the acknowledgement and the rest.
 """
 
-# Open: N2823
+# Fixed: N2823
 
 import time
 
