@@ -57,7 +57,9 @@ groups:
         annotations: {summary: "{{ $labels.instance }} is losing tenants' packets."}
 
       - alert: ChainWitnessGroupLeaderless
-        expr: max by (group) (chainwitness_replica_leading) == 0
+        expr: >-
+          max by (group) (max_over_time(chainwitness_replica_leading[1d]))
+          unless max by (group) (chainwitness_replica_leading) == 1
         for: 5s
         labels: {severity: critical}
         annotations: {summary: "Group {{ $labels.group }} has no leader, so it saves and shows nothing."}

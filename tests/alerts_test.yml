@@ -141,6 +141,17 @@ tests:
           - exp_labels: {group: "1", severity: critical}
             exp_annotations: {summary: "Group 1 has no leader, so it saves and shows nothing."}
 
+  # N2960: every replica is down, so none reports.
+  - interval: 5s
+    input_series:
+      - {series: 'chainwitness_replica_leading{instance="a",group="1"}', values: 1x12 stale}
+    alert_rule_test:
+      - alertname: ChainWitnessGroupLeaderless
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {group: "1", severity: critical}
+            exp_annotations: {summary: "Group 1 has no leader, so it saves and shows nothing."}
+
   - interval: 5s
     input_series:
       - {series: 'chainwitness_group_voters{group="1"}', values: 5x60}

@@ -1,6 +1,6 @@
 # N2844: Once a spare is added to the settings, new bundles leave out the ledger machines' spares, and say nothing.
 
-Status: open
+Status: fixed
 
 Class: CAUTIOUS
 
@@ -14,4 +14,8 @@ By the code, `init --new-authority` stops all five spares in the same way.
 
 **Cause.** `imply_spares` decides anew at each reading of the settings, although the set-up folder has those spares' identities and the cluster their records.
 
-**Test.** `tests/finds/ledger/listed_spare_ends_implied_ones.py`.
+**The earlier test.** `tests/finds/ledger/listed_spare_ends_implied_ones.py`.
+
+**Fix.** An implied spare stays for as long as the set-up folder has its identity.
+
+**Test.** The end of `SettingsTest.SeveralMachinesWithNoSpareGetOneBesideEachLedgerNode`, which we saw fail without the fix. The tester's script passed, and is gone.

@@ -89,7 +89,8 @@ void read_nodes(io::TomlReader& table, int first_port, const fs::path& folder,
 }
 
 // A dead verifier's chains go only to a spare. So a cluster of several machines that has none gets one beside
-// each ledger node, if their names and ports are free. One machine's bundle is left as it is.
+// each ledger node, if their names and ports are free, and keeps those that it has had. One machine's bundle
+// is left as it is.
 void imply_spares(Settings& settings, int first_port) {
   std::set<std::string_view> hosts;
   std::map<std::string, std::set<Role>> servers;
@@ -102,11 +103,14 @@ void imply_spares(Settings& settings, int first_port) {
     return roles.contains(Role::kVerifier) && (roles.contains(Role::kLedger) || !roles.contains(Role::kExit));
   };
   const bool verifies = std::ranges::count(settings.nodes, Role::kVerifier, &NodeSettings::role) > 0;
-  if (hosts.size() < 2 || !verifies || std::ranges::any_of(servers, has_spare)) return;
+  if (hosts.size() < 2 || !verifies) return;
+  const bool lists_one = std::ranges::any_of(servers, has_spare);
 
   Settings with_spares = settings;
   for (const NodeSettings& ledger : settings.nodes) {
     if (ledger.role != Role::kLedger || hosts.erase(ledger.host) == 0) continue;
+    std::error_code unreadable;
+    if (lists_one && !fs::exists(settings.data.identity(ledger.name + "-spare"), unreadable)) continue;
     NodeSettings& spare = with_spares.nodes.emplace_back(make_node(
         ledger.name + "-spare", Role::kVerifier, ledger.host, default_port(Role::kVerifier, first_port)));
     spare.listen = ledger.listen;

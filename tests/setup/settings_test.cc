@@ -51,6 +51,11 @@ TEST_F(SettingsTest, SeveralMachinesWithNoSpareGetOneBesideEachLedgerNode) {
   EXPECT_EQ(settings->find("ledger-spare")->spec().host(), "store");
   EXPECT_EQ(settings->find("ledger-spare")->spec().zone(), "east");
   EXPECT_EQ(read(text + R"({name = "own", role = "verifier", host = "pool"}])")->nodes.size(), 4);
+
+  const auto identity = settings->data.identity("ledger-spare");
+  std::filesystem::create_directories(identity.parent_path());
+  ASSERT_TRUE(io::write_file(identity, ""));
+  EXPECT_EQ(read(text + R"({name = "own", role = "verifier", host = "pool"}])")->nodes.size(), 5) << "N2844";
 }
 
 TEST_F(SettingsTest, ThePackagedExampleIsSound) {
