@@ -1,6 +1,6 @@
 # N2842: The runbook for a lost ledger machine ends in exit 1, and in a cluster that stays degraded.
 
-Status: open
+Status: fixed
 
 Class: CAUTIOUS
 
@@ -16,3 +16,5 @@ It showed in 7 of 7 tries. The control, which lists a spare, passed. Removing th
 The steps for a breached ledger machine remove none of its nodes, and add no machine in its place.
 
 **Test.** `tests/finds/ledger/lost_ledger_machine_leaves_spare.py`.
+
+**Fix.** The runbooks now remove every node of a lost or breached machine. The tester saw that mend it. Its script followed the old words, and is gone.

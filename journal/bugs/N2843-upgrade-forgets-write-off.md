@@ -1,6 +1,6 @@
 # N2843: A write-off that is given before an upgrade, as its steps say, is forgotten, and the upgraded cluster serves nothing.
 
-Status: open
+Status: fixed
 
 Class: LATE
 
@@ -16,3 +16,5 @@ It showed in 2 of 2 runs from 27175e74, and 1 of 1 from 207f277. Both controls, 
 The write-off must come after the new ledger nodes have started.
 
 **Test.** `tests/finds/ledger/upgrade_forgets_write_off.py`.
+
+**Fix.** The upgrade's steps now write the node off after the restart, which the tester saw work. Its script followed the old steps, and is gone.
