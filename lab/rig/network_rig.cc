@@ -276,7 +276,8 @@ void NetworkRig::cross_link(int stage, int from, Flight flight) {
   while (end != stage && end != flight.maker && !passes(end, flight.connection, true))
     end = stage_before(end, true);
   if (stages_[end == 0 ? last_stage() : end].routed) route(flight.datagram, 0xff);
-  const LinkSettings way{.delay = (50 + 30 * to) * kMicrosecond, .jitter = 80 * kMicrosecond};
+  const LinkSettings way{.delay = (50 + 30 * to) * kMicrosecond + (flight.back ? back_delay_ : 0),
+                         .jitter = 80 * kMicrosecond};
   const int arm = to + (flight.back ? kMostInstances : 0);
   Link& link = stages_[stage].links.try_emplace(arm, way, scramble(stage, arm)).first->second;
   world_.after(link.arrival(world_.now()) - world_.now(),

@@ -59,6 +59,8 @@ class NetworkRig {
 
   void run_traffic(Nanos time);
   void tamper(Deed deed);
+  // Each link of the way back takes so much longer. Call it before any traffic.
+  void slow_way_back(Nanos delay) { back_delay_ = delay; }
   // The function sends a UDP packet of its own on the way back.
   void answer_from(int stage);
 
@@ -135,6 +137,7 @@ class NetworkRig {
   sim::Process* verifier_ = nullptr;
   std::deque<Done> deeds_;
   Nanos wall_offset_ = 0;  // From the world's time.
+  Nanos back_delay_ = 0;
   Nanos mix_start_ = 0;
   uint32_t serial_ = 0;
   uint64_t sent_ = 0;

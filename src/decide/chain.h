@@ -28,6 +28,10 @@ struct Rules {
   uint64_t may_mark = 0;             // Others of them. It must keep these too, or set them all if any is set.
   uint8_t ttl_fall = 0;              // By how much it may lower the TTL. With kAnyTtl it may set any.
 
+  // If one source sends both directions into it, the bit of the envelope that tells them apart. Neither
+  // overtakes the other.
+  uint64_t back = 0;
+
   // With `may_drop`: a packet that it has held this long counts as blocked. At most kStallLimit.
   Nanos patience = kStallLimit;
 
@@ -50,6 +54,8 @@ struct Rules {
     without_drops = other.without_drops;
   }
 
+  bool may_make() const { return may_send || may_answer || rewrites; }
+  bool is_back(const Names& packet) const { return (packet.envelope & back) != 0; }
   bool translates() const { return rewrites && !keeps_addresses; }
 };
 

@@ -42,7 +42,14 @@ void Copies::transfer(Archive& archive, Fates& fates, size_t hops) {
                   exits.empty() && suspects == 0 && health == Health::kHealthy && unpadded == 0;
   bool has_ttl = most_ttl != 0;
   bool has_hidden = hidden != 0;
-  archive.flags(is_plain, has_ttl, mixed, shared, spoilt, early, steep, turned_up, has_hidden);
+  bool has_detour = detour.has_value();
+  archive.flags(is_plain, has_ttl, mixed, shared, spoilt, early, steep, turned_up, has_hidden, has_detour);
+  if (has_detour) {
+    if (!detour) detour.emplace();
+    archive.number(detour->hop, static_cast<uint8_t>(hops - 1));
+    archive.time(detour->at);
+    detour->suspicion.transfer(archive, hops);
+  }
   if (has_hidden) archive.number(hidden);
   archive.names(names);
   if (has_ttl) archive.number(least_ttl);

@@ -10,6 +10,14 @@ namespace cw::decide {
 template <typename T>
 using Few = boost::container::small_vector<T, 1>;
 
+// A copy of a packet came out of a later hop while the packet itself was still further up. That holds against
+// the packet wherever it is blocked in between.
+struct Detour {
+  uint8_t hop = 0;
+  Nanos at = 0;
+  Ending suspicion;  // With the hop that the packet has reached.
+};
+
 // A class: the packets in one hop that it cannot tell apart, since it last held none of them.
 struct Copies {
   struct Entry {
@@ -50,6 +58,7 @@ struct Copies {
   Nanos suspect_until = kLongAgo;
   uint32_t suspects = 0;
   Ending suspicion;
+  std::optional<Detour> detour;  // It goes on with the next of them to leave.
 
   bool mixed = false;   // They came from several sources.
   bool shared = false;  // They are of several connections.

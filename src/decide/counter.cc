@@ -146,7 +146,8 @@ bool Counter::pass_single(const Single& single, const Sighting& exit, Id id, Tic
   tick.fates.set_above(id, single.id, false);
   if (proves_order(name_of(single.names)))
     lane_of(source_of(single.id))
-        .add_overtaker(source_of(id).instance, name_of(single.names), single.lo, exit.hi, true);
+        .add_overtaker(source_of(id).instance, rules_.is_back(exit), name_of(single.names), single.lo,
+                       exit.hi, true);
   passes_.emplace_back(single.id, id);
   --inside_;
   return true;
@@ -240,6 +241,8 @@ void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
   if (copies != nullptr && copies->must < copies->size()) {
     tick.fates.set_above(id, copies->entries[copies->must].id, copies->entered > 1 || was_recalled);
   }
+  if (copies != nullptr && copies->detour)
+    tick.detours.emplace(exit.digest, *std::exchange(copies->detour, std::nullopt));
   if (copies != nullptr && kind_ == Hop::kFunction && copies->health == Health::kHealthy) {
     copies->steep |= exit.ttl + kMostRouters < copies->least_ttl;
   }
@@ -331,7 +334,8 @@ void Counter::take_oldest(Classes::iterator found, const Sighting& exit, Id id, 
   // Whichever entry this was, it came no earlier than the first.
   if (++copies.left == 1 && !copies.mixed && proves_order(name_of(copies.names))) {
     lane_of(copies.source)
-        .add_overtaker(source_of(id).instance, name_of(copies.names), copies.born, exit.hi, true);
+        .add_overtaker(source_of(id).instance, rules_.is_back(exit), name_of(copies.names), copies.born,
+                       exit.hi, true);
   }
   if (++copies.may < copies.size()) return;
   // The one too many was a recalled packet, or a replay that nothing else will show.
@@ -364,7 +368,8 @@ void Counter::take_none(Classes::iterator found, const Sighting& exit, Id id, bo
         copies.born, exit.hi,
         !is_branched_ && !is_own && exit.lo > std::max(forgot_until_, forgotten_.until()));
     if (!copies.early && !is_own)
-      lane.add_overtaker(source_of(id).instance, name_of(copies.names), copies.born, exit.hi, false);
+      lane.add_overtaker(source_of(id).instance, rules_.is_back(exit), name_of(copies.names), copies.born,
+                         exit.hi, false);
   }
   if (copies.left < copies.entered || copies.must < copies.size()) return;
   for (uint32_t i = copies.may; i < copies.size(); ++i) recall(copies, copies.entries[i].hi, tick.now);
@@ -552,7 +557,7 @@ void Counter::expect_any(Nanos until, Unlogged& above) {
 }
 
 bool Counter::may_pass_on(const Sighting& packet) const {
-  if (rules_.may_send || rules_.may_answer || rules_.rewrites) return true;
+  if (rules_.may_make()) return true;
   const auto has = [&](uint64_t name) {
     return holds(name) || recall_.has(name) || expected_.has(name) ||
            forgotten_.may_have(name, packet.lo - kStallLimit);

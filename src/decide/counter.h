@@ -32,6 +32,8 @@ struct Tick {
     Id exit = Id::kNone;
   };
   std::vector<StandIn> stand_ins;
+  // The detours of the packets that have left the hops so far, by digest.
+  boost::unordered_flat_map<uint64_t, Detour> detours;
   std::vector<std::pair<Gap, Half>> counts;  // The gaps that have just begun, and each one's count at a hop.
 };
 
@@ -83,6 +85,11 @@ class Counter {
   void expect_any(Nanos until, Unlogged& above);
   Unlogged& unlogged() { return unlogged_; }
   bool may_pass_on(const Sighting& packet) const;
+
+  // Gives its packets the detours that they bring from the hops above.
+  void take_detours(Tick& tick);
+  // Gives them those that this tick's strangers of later hops show.
+  void find_detours(std::span<const Stranger> below);
 
   // Marks the classes that this tick's strangers may have come from. `own` are those of this instance.
   void trace(std::span<Stranger> own, std::span<Stranger> below);
@@ -139,8 +146,8 @@ class Counter {
     recall_.add_unindexed(entry.digest, std::max(entry.hi, entry.sent_by), now);
   }
 
-  // Whether several sources send into it, or it sends to several.
-  void set_branched(bool is_branched) { is_branched_ = is_branched; }
+  // Whether several sources send into it, or it sends to several. Two directions count as two.
+  void set_branched(bool is_branched) { is_branched_ = is_branched || rules_.back != 0; }
 
   bool is_branched() const { return is_branched_; }
   bool may_drop() const { return rules_.may_drop; }

@@ -18,7 +18,48 @@ boost::container::small_vector<uint64_t, 2> names_of(uint64_t name, const NextNa
   return {name};
 }
 
+// What a stranger makes of a packet that it may be.
+Ending suspicion_from(const Stranger& stranger, Fate fate, uint8_t hop) {
+  if (!stranger.excused && !stranger.near_gap) return {fate, hop};
+  return {Fate::kGap, hop, stranger.forgot ? kMayBeOld : stranger.cause};
+}
+
 }  // namespace
+
+void Counter::take_detours(Tick& tick) {
+  unfold_if([&](const Single& single) { return tick.detours.contains(single.names.digest); });
+  for (auto& [key, copies] : classes_) {
+    const auto found = tick.detours.find(copies.names.digest);
+    if (found == tick.detours.end() || found->second.hop <= hop_ || found->second.suspicion.hop >= hop_)
+      continue;
+    copies.detour = found->second;
+    copies.detour->suspicion.hop = hop_;
+    if (owes(copies)) continue;
+    copies.turned_up = true;
+    if (copies.suspects++ == 0) copies.suspect_from = copies.detour->at;
+    copies.suspect_until = tick.now;
+    copies.suspicion.worsen(copies.detour->suspicion);
+  }
+}
+
+void Counter::find_detours(std::span<const Stranger> below) {
+  boost::unordered_flat_map<uint64_t, const Stranger*> by_digest;
+  for (const Stranger& stranger : below) {
+    // Beside a gap of its own it is likelier the packet itself.
+    if (!stranger.at_mirror &&
+        !(stranger.near_gap && stranger.seen.lo <= exit_gaps_.widest().until + kStallLimit))
+      by_digest[stranger.names.digest] = &stranger;
+  }
+  if (by_digest.empty() || kind_ == Hop::kMirror) return;
+  unfold_if([&](const Single& single) { return by_digest.contains(single.names.digest); });
+  for (auto& [key, copies] : classes_) {
+    const auto found = by_digest.find(copies.names.digest);
+    if (found == by_digest.end() || copies.left >= copies.entered) continue;
+    const Stranger& stranger = *found->second;
+    copies.detour = {static_cast<uint8_t>(stranger.hop), stranger.to,
+                     suspicion_from(stranger, Fate::kMissing, hop_)};
+  }
+}
 
 // A function that may drop leaves no missing half when its packet is altered or led round it. So a packet
 // that it seems to have kept is suspect if a stranger of its connection has come out, or its bytes are extra
@@ -77,9 +118,7 @@ void Counter::trace(std::span<Stranger> own, std::span<Stranger> below) {
         copies.suspect_until = std::max(copies.suspect_until, stranger->to);
         // If a link above owes a copy, the finding will be about that one.
         const Fate fate = stranger->is_owed && index == &by_name ? Fate::kCopies : Fate::kMissing;
-        const Cause cause = stranger->forgot ? kMayBeOld : stranger->cause;
-        copies.suspicion.worsen(stranger->excused || stranger->near_gap ? ending(Fate::kGap, cause)
-                                                                        : ending(fate));
+        copies.suspicion.worsen(suspicion_from(*stranger, fate, hop_));
         stranger->is_owed |= is_owed;
       }
     }
@@ -100,7 +139,9 @@ Half Counter::half_of(const Copies& copies, uint32_t index, Nanos to) const {
 
 bool Counter::give_clue(Copies& copies, uint32_t index, Tick& tick) {
   if (copies.suspects == 0 || copies.entries[index].lo > copies.suspect_until) return false;
-  return tick.teller.add_clue(half_of(copies, index, tick.now), !rules_.may_drop, tick.fates);
+  Half half = half_of(copies, index, tick.now);
+  if (copies.detour) half.from = std::min(half.from, copies.detour->at);
+  return tick.teller.add_clue(half, !rules_.may_drop, tick.fates);
 }
 
 // Copies from several sources have no common order, so only the longest limit holds for them.
@@ -114,11 +155,12 @@ Counter::Limits Counter::limits_of(const Copies& copies, Nanos bound, Nanos now)
   Limits limits{too_long, led_round, too_long};
   if (!copies.mixed) {
     const Lane& lane = lane_of(copies.source);
-    limits.hidden.overtaken = lane.likely_overdue();
+    const bool back = rules_.is_back(copies.names);
+    limits.hidden.overtaken = lane.likely_overdue(back);
     // A function that may drop is accused of nothing by its limit.
-    limits.overdue.overtaken = is_owed ? lane.overdue() : lane.likely_overdue();
+    limits.overdue.overtaken = is_owed ? lane.overdue(back) : lane.likely_overdue(back);
     // Its limit will soon prove it missing. Were the wait to race that, the clocks would choose its finding.
-    if (copies.entered == 1 && copies.is_past(0, {.overtaken = lane.overtaken()}))
+    if (copies.entered == 1 && copies.is_past(0, {.overtaken = lane.overtaken(back)}))
       limits.led_round = kLongAgo;
   }
   // One that was long inside when the gap began is on a slow hop, and may well come out after it.
@@ -232,7 +274,8 @@ void Counter::expire_kept(Copies& copies, Limits limits, Tick& tick) {
 // Of the singles, those that any of limits_of()'s cutoffs may cover.
 void Counter::unfold_due(Nanos bound) {
   Cutoff cutoff{std::max(bound - rules_.patience, exit_gaps_.widest().unbounded_until + kOvertakenLimit)};
-  for (const Lane& lane : lanes_) cutoff.overtaken = std::max(cutoff.overtaken, lane.likely_overdue());
+  for (const Lane& lane : lanes_)
+    cutoff.overtaken = std::max({cutoff.overtaken, lane.likely_overdue(false), lane.likely_overdue(true)});
   if (!cutoff.covers(singles_from_, singles_from_)) return;
   singles_from_ = kForever;
   unfold_if([&](const Single& single) {
@@ -246,7 +289,7 @@ void Counter::sweep(Nanos bound, std::span<const uint8_t> instances, bool is_wat
   Nanos all_overdue = bound - kStallLimit;
   for (Lane& lane : lanes_) {
     lane.advance(bound, instances, barred_);
-    if (!is_branched_) all_overdue = std::max(all_overdue, lane.overdue());
+    if (!is_branched_) all_overdue = std::max(all_overdue, lane.overdue(false));
   }
   unfold_due(bound);
 
@@ -361,6 +404,9 @@ void Counter::look(Outlook& outlook, Nanos now) const {
     const bool is_early =
         owed != kForever && now < copies.suspect_from + kDetourWait + kLongestCopies && !rules_.may_drop;
     if (copies.suspects > 0) outlook.traced = std::min(outlook.traced, is_early ? copies.born : owed);
+    if (copies.detour && owed != kForever && copies.open < copies.size() &&
+        now < copies.detour->at + 2 * kStallLimit)
+      outlook.traced = std::min(outlook.traced, copies.detour->at);
     if (copies.entered == 1) continue;
     for (const uint64_t name :
          {copies.names.digest, uint64_t{rules_.rewrites ? 0 : copies.names.connection}}) {

@@ -70,26 +70,30 @@ void Shadow::transfer(Archive& archive) {
   archive.number(cause_);
 }
 
-void Lane::add_overtaker(uint8_t to, uint64_t name, Nanos entered, Nanos left, bool proven) {
-  auto way = std::ranges::find(ways_, to, &Way::to);
-  if (way == ways_.end()) way = ways_.insert(way, {.to = to});
+void Lane::add_overtaker(uint8_t to, bool back, uint64_t name, Nanos entered, Nanos left, bool proven) {
+  auto way = std::ranges::find(ways_, std::pair(to, back), &Way::key);
+  if (way == ways_.end()) way = ways_.insert(way, {.to = to, .back = back});
   (proven ? way->proven : way->likely).add(name, entered, left);
 }
 
 void Lane::advance(Nanos bound, std::span<const uint8_t> instances, Barred barred) {
   const auto is_closed = [&](uint8_t instance) { return is_barred(barred, source_, instance); };
-  overdue_ = overtaken_ = std::ranges::all_of(instances, is_closed) ? kLongAgo : kForever;
-  likely_overdue_ = kLongAgo;
+  const Nanos latest = std::ranges::all_of(instances, is_closed) ? kLongAgo : kForever;
+  limits_.fill({latest, latest});
   for (Way& way : ways_) {
     way.proven.advance(bound);
     way.likely.advance(bound);
-    likely_overdue_ = std::max({likely_overdue_, way.proven.passed(), way.likely.passed()});
+    Nanos& likely = limits_[way.back].likely_overdue;
+    likely = std::max({likely, way.proven.passed(), way.likely.passed()});
   }
   for (const uint8_t instance : instances) {
     if (is_closed(instance)) continue;
-    const auto way = std::ranges::find(ways_, instance, &Way::to);
-    overdue_ = std::min(overdue_, way == ways_.end() ? kLongAgo : way->proven.passed());
-    overtaken_ = std::min(overtaken_, way == ways_.end() ? kLongAgo : way->proven.overtaken());
+    for (const bool back : {false, true}) {
+      const auto way = std::ranges::find(ways_, std::pair(instance, back), &Way::key);
+      Limits& limits = limits_[back];
+      limits.overdue = std::min(limits.overdue, way == ways_.end() ? kLongAgo : way->proven.passed());
+      limits.overtaken = std::min(limits.overtaken, way == ways_.end() ? kLongAgo : way->proven.overtaken());
+    }
   }
 }
 
@@ -108,6 +112,7 @@ void Lane::transfer(Archive& archive, bool has_packets) {
   if (!has_packets) return;
   archive.list(ways_, [&](Way& way) {
     archive.number(way.to);
+    if (archive.format() > 2) archive.flags(way.back);
     way.proven.transfer(archive);
     way.likely.transfer(archive);
   });

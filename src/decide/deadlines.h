@@ -100,8 +100,8 @@ class Shadow {
   Cause cause_ = 0;
 };
 
-// The deadlines of the packets that one source sends into a hop. Overtaking counts only on the way to one
-// instance, and a packet that is inside may be on its way to any.
+// The deadlines of the packets that one source sends into a hop. Overtaking counts only in one direction on
+// the way to one instance, and a packet that is inside may be on its way to any.
 class Lane {
  public:
   explicit Lane(Source source = {}) : source_(source) {}
@@ -109,16 +109,16 @@ class Lane {
   Source source() const { return source_; }
 
   // It is `proven` if it cannot be a copy that entered unlogged.
-  void add_overtaker(uint8_t to, uint64_t name, Nanos entered, Nanos left, bool proven);
+  void add_overtaker(uint8_t to, bool back, uint64_t name, Nanos entered, Nanos left, bool proven);
   // Ends a tick. `instances` are those at which a packet may yet come out, but for Hop::barred.
   void advance(Nanos bound, std::span<const uint8_t> instances, Barred barred);
 
   // A packet that entered before this has been overtaken for too long.
-  Nanos overdue() const { return overdue_; }
+  Nanos overdue(bool back) const { return limits_[back].overdue; }
   // One before this has been overtaken, so its limit is near.
-  Nanos overtaken() const { return overtaken_; }
+  Nanos overtaken(bool back) const { return limits_[back].overtaken; }
   // One before this is hardly worth waiting for. Only a fate may rest on that, and never an accusation.
-  Nanos likely_overdue() const { return likely_overdue_; }
+  Nanos likely_overdue(bool back) const { return limits_[back].likely_overdue; }
 
   void rename(const std::function<uint64_t(uint64_t)>& renamed);
   // What has overtaken matters only to packets that are inside.
@@ -129,15 +129,21 @@ class Lane {
  private:
   struct Way {
     uint8_t to = 0;
+    bool back = false;
     Overtakers proven;
     Overtakers likely;
+
+    std::pair<uint8_t, bool> key() const { return {to, back}; }
+  };
+  struct Limits {
+    Nanos overdue = kLongAgo;
+    Nanos overtaken = kLongAgo;
+    Nanos likely_overdue = kLongAgo;
   };
 
   Source source_;
   std::vector<Way> ways_;
-  Nanos overdue_ = kLongAgo;
-  Nanos overtaken_ = kLongAgo;
-  Nanos likely_overdue_ = kLongAgo;
+  std::array<Limits, 2> limits_;  // By direction.
 };
 
 }  // namespace cw::decide

@@ -29,6 +29,11 @@ std::optional<Fates::Origin> Fates::origin(Id id) const {
   return origin;
 }
 
+uint32_t Fates::label(Id id) const {
+  const Cell* cell = find(id);
+  return cell == nullptr ? 0 : cell->label;
+}
+
 Id Fates::above(Id id) const {
   const Cell* cell = find(id);
   if (cell == nullptr || source_of(cell->above).point >= source_of(id).point) return Id::kNone;
@@ -99,11 +104,12 @@ void Fates::transfer(Archive& archive, Track& track, bool is_tagger, size_t& mos
     Cell& cell = track.cells[next];
     bool has_above = cell.above != Id::kNone;
     bool has_ending = cell.ending.fate != Fate::kVouched || cell.ending.dies;
-    archive.flags(cell.is_guess, has_above, has_ending);
+    bool has_label = !is_tagger && cell.label != 0;
+    archive.flags(cell.is_guess, has_above, has_ending, has_label);
 
     if (has_above) transfer_id(archive, cell.above);
     if (has_ending) cell.ending.transfer(archive, tracks_.size() - 1);
-    if (is_tagger) archive.number(cell.label);
+    if (is_tagger || has_label) archive.number(cell.label);
   }
 }
 

@@ -76,6 +76,8 @@ class Fates {
     return id != Id::kNone && found && !found->packet;
   }
 
+  uint32_t label(Id id) const;  // 0 once it is trimmed.
+
   // Its likeliest entry, while that is not settled.
   Id above(Id id) const;
   // Follows a sighting up, to the tagger or to one that is yet to be read. Call it again in each tick.

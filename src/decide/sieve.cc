@@ -39,7 +39,7 @@ class Core::State::Sieve {
 
   // The packets of one source that would be the Overtakers on the way to the log at hand.
   struct Way {
-    Source from;
+    std::pair<Source, bool> from;  // And whether they are on the way back.
     std::array<std::pair<Nanos, Index>, kOvertakers> newest{{{kLongAgo, 0}, {kLongAgo, 0}, {kLongAgo, 0}}};
     Nanos tick = -1;
   };
@@ -106,6 +106,7 @@ void Core::State::Sieve::follow(Source source, std::span<const Sighting> sightin
   const int hop = source.point - 1;
   const Counter& counter = state_->counter(hop, source.instance);
   const bool is_function = state_->chain_[hop].kind == Hop::kFunction;
+  const Rules& rules = state_->chain_[hop].rules;
   Few<Way> ways;
   Index index = 0;
   Index last_due = 0;
@@ -123,8 +124,9 @@ void Core::State::Sieve::follow(Source source, std::span<const Sighting> sightin
       passages_[before].kept = true;
       continue;
     }
-    auto way = std::ranges::find(ways, passage.at, &Way::from);
-    if (way == ways.end()) way = ways.insert(way, {passage.at});
+    const std::pair from(passage.at, rules.is_back(exit));
+    auto way = std::ranges::find(ways, from, &Way::from);
+    if (way == ways.end()) way = ways.insert(way, {from});
     if (passage.last->lo > way->newest[0].first) overtake(*way, index, exit.hi);
     arrive(passage, exit, source);
   }

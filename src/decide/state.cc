@@ -143,6 +143,7 @@ void Core::State::step(Output& out) {
   for (auto& [where, counter] : counters_) {
     count(where, counter, tick);
     if (!tick.stand_ins.empty()) doubt_stand_ins(where.first, std::exchange(tick.stand_ins, {}));
+    if (!tick.detours.empty()) counter.take_detours(tick);
     share_exits(where, counter);
     warn_function_below(where.first, counter);
   }
@@ -226,8 +227,11 @@ void Core::State::gather() {
   entries_.clear();
   exits_.clear();
   for (auto& [source, log] : logs) {
+    // A part of its digest is kept for doubt_stand_ins(), if a function with siblings may give it another.
+    const bool is_renamed =
+        source.point < chain_.size() && chain_[source.point].rules.rewrites && has_siblings(source.point);
     for (const Sighting& entry : entries_.emplace_back(log.take_entries(now)).sightings) {
-      fates.open(source, entry.label);
+      fates.open(source, is_renamed ? static_cast<uint32_t>(entry.digest) : entry.label);
       if (entry.sent_by < entry.hi + kTick) continue;
       if (entry.lo > stalls_until_ + kStallLimit * std::ssize(chain_)) stalls_from_ = entry.lo;
       stalls_until_ = std::max(stalls_until_, entry.sent_by);
@@ -305,16 +309,22 @@ void Core::State::mark_replays(std::span<Stranger> strangers) const {
 }
 
 // If a twin was seen on its way to a blind instance, the link may have dropped either.
-void Core::State::doubt_stand_ins(int link, std::vector<Tick::StandIn> exits) {
-  std::ranges::sort(exits, {}, &Tick::StandIn::digest);
+void Core::State::doubt_stand_ins(int link, std::span<const Tick::StandIn> exits) {
   for (const auto& [where, counter] : counters_) {
     const int hop = where.first;
-    const auto leads_to = [&](int point) {
+    const auto end = std::ranges::find_if(chain_[link].from, [&](int point) {
       return hop < point && hop >= point - 2 && chain_[point - 1].kind == Hop::kFunction;
-    };
-    if (std::ranges::none_of(chain_[link].from, leads_to)) continue;
+    });
+    if (end == chain_[link].from.end()) continue;
+    const bool rewrites = chain_[*end - 1].rules.rewrites;
+    std::vector<Tick::StandIn> entered(exits.begin(), exits.end());
+    for (Tick::StandIn& each : entered)
+      each.digest = rewrites ? fates.label(fates.above(fates.above(each.exit))) : each.digest;
+    std::ranges::sort(entered, {}, &Tick::StandIn::digest);
     counter.for_each_astray([&](uint64_t digest) {
-      for (const Tick::StandIn& each : std::ranges::equal_range(exits, digest, {}, &Tick::StandIn::digest)) {
+      if (rewrites) digest = static_cast<uint32_t>(digest);
+      for (const Tick::StandIn& each :
+           std::ranges::equal_range(entered, digest, {}, &Tick::StandIn::digest)) {
         // Until that hop has read the packet's exit, what it holds is the packet itself.
         if (source_of(fates.climb(each.exit)).point <= hop)
           fates.worsen(each.exit, {Fate::kCopies, static_cast<uint8_t>(link)});
@@ -359,6 +369,10 @@ void Core::State::trace_strangers(Output& out) {
   for (auto& [where, counter] : counters_) {
     const auto own = std::ranges::equal_range(strangers_, where, {}, where_of);
     const auto below = std::ranges::upper_bound(strangers_, where.first, {}, &Stranger::hop);
+    const auto dropper = std::find_if(chain_.begin() + where.first + 1, chain_.end(),
+                                      [](const Hop& hop) { return hop.rules.may_drop; });
+    counter.find_detours({std::ranges::upper_bound(strangers_, dropper - chain_.begin(), {}, &Stranger::hop),
+                          strangers_.end()});
     counter.trace(own, {below, strangers_.end()});
   }
   for (int hop = 0; teller_.is_flooded(strangers_.size()) && hop < std::ssize(chain_); ++hop)

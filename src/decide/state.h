@@ -80,7 +80,7 @@ class Core::State {
   void gather();
   void count(Where where, Counter& counter, Tick& tick);
   void mark_replays(std::span<Stranger> strangers) const;
-  void doubt_stand_ins(int link, std::vector<Tick::StandIn> exits);
+  void doubt_stand_ins(int link, std::span<const Tick::StandIn> exits);
   void share_exits(Where where, const Counter& counter);
   void warn_function_below(int link, Counter& counter);
   void trace_strangers(Output& out);

@@ -210,6 +210,10 @@ class Tap {
   // the same packets.
   virtual void hand_over(Chain& /*chain*/) {}
 
+  // A packet passes that the chain does not select.
+  virtual void see_unselected(Chain& /*chain*/, Side /*side*/, const Arrival& /*arrival*/,
+                              const packet::Digested& /*packet*/) {}
+
   // The chain is about to be destroyed, or has been removed and only waits for its last verdicts.
   // Returns whether it still takes packets. May be called again.
   virtual bool wind_down(Chain& /*chain*/, Nanos /*now*/) { return true; }
@@ -244,6 +248,7 @@ class Tap {
         size_t segments = 0;
         do {
           if (each.skipped) [[unlikely]] {
+            if (each.unselected) see_unselected(*each.chain, side, each.arrival, each.packet);
             send_unlogged(side, each);
           } else {
             use(static_cast<RoleChain&>(*each.chain), each.arrival, each.packet);

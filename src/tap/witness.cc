@@ -24,6 +24,7 @@ Witness::Witness(Logs& logs, const Settings& settings, Nanos since, Knowledge& k
   packet::Interior::Tables tables;
   if (known_.ties && (known_.allowed & kRewrites & ~allowed) == 0) tables = known_.ties->tables();
   if (std::exchange(known_.allowed, allowed) != allowed || !needs_ties()) known_.ties.reset();
+  if (!known_.ties) known_.unselected.reset();
   if (known_.ties) known_.ties->change_key(settings.key);
   if (needs_ties() && !known_.ties)
     known_.ties = std::make_unique<WitnessTies>(settings.key, allowed, settings.follows ? since : kLongAgo,
@@ -112,6 +113,7 @@ void Witness::leave_with_care(Bytes frame, const packet::Digested& packet, Nanos
   if (known_.ties) {
     tell_ties_of_lapses();
     tied = known_.ties->leave(frame, packet, time);
+    if (tied.is_unknown && known_.unselected) tie_to_unselected(frame, packet, tied, time);
   }
   Permissions allowed = settings_.allowed;
   for (const auto& [permission, until] : known_.holds_until) allowed |= time <= until ? permission : 0;
@@ -127,6 +129,25 @@ void Witness::leave_with_care(Bytes frame, const packet::Digested& packet, Nanos
   for (const Edit& edit : tied.edits) out_.tie(edit);
   if (!keeps_vlans(frame, packet.tag, tied, time) || tied.untied > 0)
     logs_.lapses().add({Lapse::Kind::kUnchecked, Side::kOut, time, time, tied.untied, settings_.chain});
+}
+
+void Witness::see_unselected(Side side, Bytes frame, const packet::Digested& packet, Nanos time) {
+  if ((known_.allowed & kReject) == 0) return;
+  if (!known_.unselected)
+    known_.unselected = std::make_unique<WitnessTies>(settings_.key, known_.allowed, kLongAgo);
+  if (side == Side::kIn) {
+    known_.unselected->enter(frame, packet, time, packet.denied);
+  } else {
+    known_.unselected->leave(frame, packet, time);
+  }
+}
+
+// Only an answer, sure or doubtful, stands for no packet that entered.
+void Witness::tie_to_unselected(Bytes frame, const packet::Digested& packet, Tied& tied, Nanos time) const {
+  const Tied other = known_.unselected->leave(frame, packet, time);
+  if (other.untied > 0 || other.edits.size() != 1) return;
+  const TieKind kind = other.edits.front().kind;
+  if (kind == TieKind::kAnswer || kind == TieKind::kForgotten) tied = {.edits = {{kind}}};
 }
 
 void Witness::tell_ties_of_lapses() {

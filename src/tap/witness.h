@@ -34,6 +34,7 @@ class Witness {
   struct Knowledge {
     Permissions allowed = 0;
     std::unique_ptr<WitnessTies> ties;
+    std::unique_ptr<WitnessTies> unselected;  // Of the packets that the chain leaves out.
     std::unique_ptr<VlanWatch> vlans;
     bool has_passed = false;  // Some frame has left the function.
     std::unique_ptr<RecentExtras> extras;
@@ -54,6 +55,8 @@ class Witness {
   // need not last. An inline tap gives the time at which it hands the packet to the function, too.
   void enter(Bytes frame, const packet::Digested& packet, Nanos time, Nanos handed = kLongAgo);
   void leave(Bytes frame, const packet::Digested& packet, Nanos time);
+  // Such a packet is not logged. But the function may reject it, and the chain may select the answer.
+  void see_unselected(Side side, Bytes frame, const packet::Digested& packet, Nanos time);
 
   // As for a Log, before a packet enters or leaves.
   void prefetch_state(Side side) const;
@@ -83,6 +86,7 @@ class Witness {
 
   void leave_with_care(Bytes frame, const packet::Digested& packet, Nanos time);
   void tell_ties_of_lapses();
+  void tie_to_unselected(Bytes frame, const packet::Digested& packet, Tied& tied, Nanos time) const;
   void weigh_trailer(Bytes frame, Permissions allowed, Tied& tied, Nanos time);
   void tick_off(Digest entered, Nanos time);
   void suspect(Nanos time);

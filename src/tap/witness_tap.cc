@@ -70,6 +70,12 @@ void WitnessTap::handle(Side side, std::span<const Arrival> arrivals, Nanos now)
       });
 }
 
+void WitnessTap::see_unselected(Chain& chain, Side side, const Arrival& arrival,
+                                const packet::Digested& packet) {
+  static_cast<WitnessChain&>(chain).witness.see_unselected(side, arrival.datagram.subspan(packet::kVxlanSize),
+                                                           packet, arrival.time);
+}
+
 bool WitnessTap::remembers(const Chain& chain, Nanos now) const {
   return static_cast<const WitnessChain&>(chain).witness.remembers(now);
 }

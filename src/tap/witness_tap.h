@@ -19,6 +19,8 @@ class WitnessTap : public Tap {
   std::unique_ptr<Chain> begin(const pb::Chain& settings, const Key& key, const Place& place,
                                Nanos now) override;
   void hand_over(Chain& chain) override;
+  void see_unselected(Chain& chain, Side side, const Arrival& arrival,
+                      const packet::Digested& packet) override;
   bool remembers(const Chain& chain, Nanos now) const override;
 
   Witness::Knowledge handed_over_;  // Until the begin() that follows.

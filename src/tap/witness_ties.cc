@@ -33,7 +33,7 @@ WitnessTies::Tied WitnessTies::leave(Bytes frame, const packet::Digested& packet
   using packet::operator-;
   const packet::Parsed parsed = packet::parse(frame);
   const packet::Interior::Tie tie = interior_.leave(parsed, digester_.digest_of(parsed), time);
-  Tied tied{.untied = tie.stands_for};
+  Tied tied{.untied = tie.stands_for, .is_unknown = tie.kind == TieKind::kUnknown};
   if (tie.entered.empty() && (tie.kind == TieKind::kUnknown || tie.kind == TieKind::kForgotten))
     tied.entered = {packet.digest};
 

@@ -15,6 +15,7 @@ class WitnessTies {
         entered;  // What has now left, as it was logged when it entered.
     boost::container::small_vector<Edit, 1> edits;
     uint32_t untied = 0;  // So many that entered will seem lost, and may not be.
+    bool is_unknown = false;
   };
 
   // The function may hold packets that entered before `began`.

@@ -386,6 +386,43 @@ TEST_F(Excuses, U4_APacketIsNotVouchedForIfItsTwinWentToABlindInstance) {
   }
 }
 
+TEST_F(Excuses, U4_NorIfThatInstanceWouldHaveRewrittenIt) {
+  for (const uint64_t other : {1, 2}) {
+    const Chain nat = plain_chain(std::vector<Rules>{{.rewrites = true}});
+    branch(nat, {1, 2});
+    out = {};
+    for (const uint8_t point : {1, 2}) core.add({{point, 1}, Gap::kUnlogged, kTick, 9 * kSecond});
+    send(1, kSecond, 2);
+    Sighting rewritten = packet(9, kSecond);
+    rewritten.was = 1;
+    see({2}, rewritten);
+    for (const Source source : seconds) core.reach(source, kSecond + 4 * kTick);
+    reach(kSecond + 4 * kTick);
+    core = std::move(*Core::load(nat, core.now(), core.save()));
+    see({0}, packet(other, 2 * kSecond));
+    see({3}, packet(9, 2 * kSecond));
+    finish();
+    EXPECT_EQ(out.doubts.size(), other == 1 ? 2 : 1);
+    EXPECT_THAT(out.findings, IsEmpty());
+  }
+}
+
+TEST_F(Excuses, N2800_ABlockedPacketsCopyIsARerouteThoughItCameOutFirst) {
+  for (const Nanos lead : {kTick / 2, 2 * kTick, 8 * kTick}) {
+    core = Core(chain, 0);
+    out = {};
+    see({0, 3}, packet(1, kSecond));
+    reach(kSecond);
+    move(core.save());
+    see({1}, packet(1, kSecond + lead));
+    others(2 * kSecond, 3 * kSecond, kTick);
+    finish();
+    ASSERT_THAT(out.findings, ElementsAre(is_told(Kind::kReroute, 1))) << lead;
+    EXPECT_TRUE(out.findings[0].packet);
+    EXPECT_THAT(out.doubts, ElementsAre(Field(&Doubt::fate, Fate::kMissing)));
+  }
+}
+
 TEST_F(Excuses, F58_WhatMayBeOlderThanItsChainIsShownAndNotAccused) {
   start_in_traffic();
   let_out(1, 32 * kSecond);

@@ -102,6 +102,7 @@ void Recovery::add_settings(const Change& change) {
   for (size_t point = 0; const decide::Hop& hop : shape_of(chain)) {
     if (hop.rules.may_drop) may_drop_[point] = true;
     if (hop.rules.may_drop && hop.rules.rewrites) lets_out_unknown_[point] = true;
+    if (hop.rules.may_make()) makers_ |= 2U << point;
     ++point;
   }
 }
@@ -540,7 +541,7 @@ void Recovery::sight(Source& source, Result result) {
   const auto stage_at = [&](uint8_t point) {
     return std::ranges::lower_bound(sources_, decide::Source{point}, {}, &Source::id)->function + 1;
   };
-  steer(*steering_, source.id.point, stage_at, sightings);
+  steer(*steering_, source.id.point, stage_at, makers_, sightings);
 }
 
 void Recovery::name_for_core(Source& source, Bounds bounds) {

@@ -349,6 +349,7 @@ class Recovery {
   Nanos max_delay_ = 0;                                // The longest of any settings.
   std::vector<bool> may_drop_;                         // By the point above the function.
   std::vector<bool> lets_out_unknown_;  // Likewise: only its witness can tie a blocked packet that returns.
+  uint32_t makers_ = 0;                 // As for steer().
   std::vector<Source> sources_;         // By index.
   uint32_t instances_version_;          // Of the oldest list that is still needed,
   std::deque<Change> later_lists_;      // and those that follow.

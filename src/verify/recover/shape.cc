@@ -86,6 +86,8 @@ decide::Chain shape_of(const pb::Chain& chain) {
     }
   }
   if (has_way_back(chain)) add_links(chain, legs, true, shape);
+  if (has_way_back(chain) && std::ranges::count(shape.back().from, 0) > 0)
+    shape.back().rules.back = Envelope{kBackMark} << tap::Steering::kMarksAt;
   add_ends(chain, shape);
   return shape;
 }
@@ -101,12 +103,14 @@ uint32_t route_of(const tap::Steering& steering, size_t point, Envelope packet) 
 }
 
 void steer(const tap::Steering& steering, uint8_t point, const std::function<int(uint8_t)>& stage_at,
-           std::span<decide::Sighting> packets) {
+           uint32_t makers, std::span<decide::Sighting> packets) {
   // A packet that no point would have sent may be from before the selectors changed.
   const auto not_from = [&](Envelope packet) {
     uint32_t senders = 0;
     for (uint8_t from = 0; from < point; from += 2) {
-      if (steering.step_at(stage_at(from), steering.marks_in(packet)) == step_of(from))
+      const Marks marks = steering.marks_in(packet);
+      if (steering.step_at(stage_at(from), marks) == step_of(from) &&
+          (steering.gets(step_of(from), marks) || (makers >> from & 1) != 0))
         senders |= (route_of(steering, from, packet) >> (point - 1 - from) & 1) << from;
     }
     return senders == 0 ? 0 : ~senders & 0x5555'5555 & ((1U << point) - 1);

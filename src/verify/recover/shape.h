@@ -15,9 +15,10 @@ decide::Chain shape_of(const pb::Chain& chain);
 
 // The decide::Sighting::route of a packet that leaves the tagger or a function at this point.
 uint32_t route_of(const tap::Steering& steering, size_t point, Envelope packet);
-// Gives that to the packets of such a point, and `not_from` to those of any other.
+// Gives that to the packets of such a point, and `not_from` to those of any other. `makers` has a bit for
+// each point at which a function may let out a packet that it did not get.
 void steer(const tap::Steering& steering, uint8_t point, const std::function<int(uint8_t)>& stage_at,
-           std::span<decide::Sighting> packets);
+           uint32_t makers, std::span<decide::Sighting> packets);
 
 // As in tap::Steering.
 constexpr int step_of(size_t point) { return static_cast<int>((point + 1) / 2); }

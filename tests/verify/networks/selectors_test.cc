@@ -117,6 +117,33 @@ TEST(Selectors, N2606_ADeadWitnessExcusesNoInjectionOfWhatMustCrossTheNextFuncti
   EXPECT_THAT(report.findings, ElementsAre("inject ids>exit"));
 }
 
+TEST(Selectors, N2804_ADeadWitnessExcusesNoInjectionOfWhatItsFunctionDoesNotGet) {
+  NetworkRig rig(1, {{"tagger"}, {.name = "ips", .select = {"tcp"}}, {"exit"}});
+  rig.run_traffic(5 * kSecond);
+  rig.tap(1, 0).kill();
+  rig.run_traffic(2 * kSecond);
+  rig.tamper({Kind::kInject, 2});
+  rig.run_traffic(2 * kSecond);
+  rig.tap(1, 0).start();
+  rig.run_traffic(6 * kSecond);
+  const NetworkRig::Report report = rig.finish();
+  EXPECT_THAT(report.wrongs, testing::IsEmpty());
+  EXPECT_THAT(report.findings, ElementsAre("inject tagger>exit"));
+}
+
+TEST(WayBack, N2805_IsNotOvertakenByTheWayForward) {
+  NetworkRig rig(1, {{.name = "tagger", .ways = NetworkRig::Stage::kTogether},
+                     {.name = "ips", .select = {"tcp"}},
+                     {"exit"}});
+  rig.slow_way_back(kSecond);
+  rig.run_traffic(6 * kSecond);
+  for (const bool back : {false, true}) rig.tamper({Kind::kDrop, 2, back});
+  rig.run_traffic(4 * kSecond);
+  const NetworkRig::Report report = rig.finish();
+  EXPECT_EQ(report.wrongs.size(), 0);
+  EXPECT_EQ(report.findings.size(), 2);
+}
+
 TEST(WayBack, H214_OnlyWhatARoutedFunctionSelectsCrossesItsRouter) {
   EXPECT_THAT(findings({{.name = "tagger", .ways = NetworkRig::Stage::kTogether},
                         {"fw"},

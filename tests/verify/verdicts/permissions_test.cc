@@ -204,5 +204,22 @@ TEST(Translation, WithoutPermissionIsModifyAndSaysWhichItLacks) {
   EXPECT_GT(share(explained, total(rig, &Verdict::packets)), 0.9);
 }
 
+// Only the last error is about no packet that entered.
+TEST(Permissions, N2803_AFunctionMayRejectWhatItsChainDoesNotSelect) {
+  PlayedChain chain(1, {"reject"}, [](pb::Chain& settings) { settings.add_select("not udp port 123"); });
+  const auto reject = [&](const PlayedChain::Datagram& datagram) {
+    const Frame frame(datagram.begin() + packet::kVxlanSize, datagram.end());
+    chain.deliver(PlayedChain::kFirewall, wrapped(icmp_error(frame, "192.0.2.1")));
+    return true;
+  };
+  chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
+    return hop == PlayedChain::kFirewall && reject(datagram);
+  };
+  chain.world.run_for(40 * kSecond);
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth, 123); }, kSecond / 10, kSecond);
+  reject(PlayedChain::packet(99, 123));
+  EXPECT_EQ(chain.findings(), (PlayedChain::Counts{{"inject firewall", 1}}));
+}
+
 }  // namespace
 }  // namespace cw::lab
