@@ -3,13 +3,17 @@
 
 No honest link may be accused, and a held packet's block may be neither clean nor intact.
 `--seeds FIRST LAST` chooses the links, and `--each` prints every outcome. Control: with `--entry`.
+--mostly-clean: three quarters of the honest links' packets must be clean, over eight taggings of each.
 """
 # Fixed: N1370 --seeds 1 100
+# Fixed: U38 --mostly-clean --seeds 24 24
 import collections
 import random
 import sys
 
 from files import CONTROL, MS, SECOND, START, US, main, read_pcap, tag, text, udp, verify, write_pcap
+
+MOSTLY_CLEAN = "--mostly-clean" in sys.argv
 
 
 def link(seed):
@@ -37,7 +41,7 @@ def link(seed):
 def check():
     first, last = map(int, sys.argv[sys.argv.index("--seeds") + 1:][:2]) if "--seeds" in sys.argv else (1, 200)
     counts = collections.Counter()
-    for seed in range(first, last + 1):
+    for seed in [*range(first, last + 1)] * (8 if MOSTLY_CLEAN else 1):
         hold, story, victim, done = link(seed)
         if hold:
             vouched = done.of_packet(victim) in ("clean", "intact")
@@ -49,7 +53,8 @@ def check():
         counts[outcome] += 1
         if outcome in ("accused", "vouched for") or "--each" in sys.argv:
             print(f"seed {seed}: {outcome}: {story}: {done}")
-    return counts["vouched for"] + counts["accused"] > 0, dict(counts)
+    too_few = MOSTLY_CLEAN and counts["clean packets"] < 0.75 * counts["honest packets"]
+    return too_few or counts["vouched for"] + counts["accused"] > 0, dict(counts)
 
 
 main(check)
