@@ -27,6 +27,13 @@ std::shared_ptr<Family> Families::join(std::shared_ptr<Family> family, uint64_t 
   return table_.put(family->key, family, time);
 }
 
+void Families::prolong(uint64_t key, const Header& packet, Nanos time) {
+  const std::shared_ptr<Family> family = find(key, time);
+  if (!family || family->displaced == 0 || !family->first.same_numbers(packet)) return;
+  family->used = std::max(family->used, time);
+  table_.put(key, family, time);
+}
+
 void Families::release(Family& family) {
   assert(family.inside > 0);
   if (--family.inside > 0 || family.displaced > 0) return;

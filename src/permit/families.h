@@ -48,6 +48,8 @@ class Families {
   // Adds a member to `family`, or founds one with `key` if that is null.
   std::shared_ptr<Family> join(std::shared_ptr<Family> family, uint64_t key, const Header& member,
                                Digest name, Nanos time);
+  // One that this key's family has displaced may be taken for `packet`, if that has the same numbers.
+  void prolong(uint64_t key, const Header& packet, Nanos time);
   void release(Family& family);  // A member is no longer inside.
 
  private:

@@ -223,6 +223,19 @@ Forgotten::Taken Forgotten::take(const Keyed& left, const Translations::Way* way
           way != nullptr && way->source() == trace.header.ends};
 }
 
+void Forgotten::trade(const Held& packet, const Keyed& left, const Translations::Way* way, bool knows_ends) {
+  const uint64_t key = (allowed_ & kNat) != 0 ? left.contents : combined(left.contents, left.connection);
+  const auto any = index_.lower_bound({key, 0, 0});
+  if (any == index_.end() || (*any)[0] != key) return;
+  const auto [found, number] = search(left, way);
+  if (found < match_of(packet.shape, packet.shape.edits, left)) return;
+  const Trace& older = traces_[number - first_];
+  if (!older.header.same_numbers(packet.shape) || (knows_ends && older.connection != packet.shape.connection))
+    return;
+  take(left, way);
+  add(packet);
+}
+
 Forgotten::Answers Forgotten::take_answered(const Keyed& left, const Translations::Way* way, Nanos time) {
   if (left.quoted && has_short_quote_of(*left.quoted, left) &&
       short_quotes_.take(mark_of_quote(*left.quoted, left.short_quote)))

@@ -55,6 +55,10 @@ class Forgotten {
   };
   Taken take(const Keyed& left, const Translations::Way* way);
 
+  // `left` is being taken for `packet`. If it may be an older one instead, that one's trace gives way to this
+  // packet's, which lasts longer. With `knows_ends`, only its own connection's may.
+  void trade(const Held& packet, const Keyed& left, const Translations::Way* way, bool knows_ends);
+
   // Whether the packet rejects one that has no such answer yet.
   enum class Answers : uint8_t { kNo, kMaybe, kSurely };
   Answers take_answered(const Keyed& left, const Translations::Way* way, Nanos time);

@@ -40,6 +40,10 @@ Digest Interior::join_family(Held& packet) {
     found = families_.find(family_key(shape, shape.connection, shape, {}), packet.time);
     if (found && (found->connections & bit) == 0) found = nullptr;
   }
+  // A stream that was out of step when less was known of it still is.
+  if (known.ends) families_.prolong(family_key(shape, shape.connection, shape, {}), shape, packet.time);
+  if (known.ends && allows(kNormalize))
+    families_.prolong(family_key(shape, shape.connection, shape, {.ends = true}), shape, packet.time);
   const bool was_mixed = found && found->mixed_ends;
   packet.lookalikes = families_.join(std::move(found), key, shape, packet.identity.digest, packet.time);
   packet.lookalikes->repeated |= packet.lookalikes->connections & bit;

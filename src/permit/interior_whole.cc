@@ -122,6 +122,7 @@ Interior::Tie Interior::take_whole(const Choice& choice, const Leaving& left) {
   const bool is_odd =
       breaks || (!left.quoted && !left.follows &&
                  (differs_from_last(packet, known, left) || fits_no_member(packet, known, left)));
+  if (choice.needs != 0 && !was_answered) forgotten_.trade(packet, left, left.way, known.ends);
   if (is_telling && !left.quoted && !left.follows) learn(packet.shape, packet, left, known);
   if (left.fragment) {
     const Family* family = packet.lookalikes.get();

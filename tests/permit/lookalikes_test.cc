@@ -384,5 +384,32 @@ TEST(Lookalikes, TheyMayBeBlockedOrBeginAnewAfterASilence) {
   EXPECT_EQ(leave_together(nat, {21, 22, 11}, 26 * kSecond), 0);
 }
 
+TEST(Lookalikes, N2801_CopiesThatWereInsideAtTheStartExcuseTheLastOfTheirStream) {
+  for (const int inside : {1, 2, 3}) {
+    Function nat({.allowed = kNat, .began = kSecond});
+    for (int nth = 0; nth < 120; ++nth, nat.now += kSecond / 12)
+      EXPECT_NE(nat.pass(keepalive(kInner, 1), keepalive(kOuter, 1)).kind, kUnknown);
+    for (int nth = 0; nth < inside; ++nth) EXPECT_EQ(nat.leave(keepalive(kOuter, 1)).kind, kForgotten);
+    nat.now += 5 * kSecond;
+    EXPECT_EQ(nat.leave(keepalive(kOuter, 1)).kind, kUnknown);
+  }
+}
+
+TEST(Lookalikes, N2802_APacketAndItsRetryMayEachBeHeldFor20Seconds) {
+  for (const Permissions allowed : std::array<Permissions, 2>{kNat, kNat | kNormalize}) {
+    for (const uint16_t second : {1, 2}) {
+      Function nat(allowed);
+      nat.enter(keepalive(kInner, 1));
+      nat.now += 18 * kSecond;
+      nat.enter(keepalive(kInner, second));
+      nat.now += 2 * kSecond;
+      EXPECT_NE(nat.leave(keepalive(kOuter, 1)).kind, kUnknown);
+      nat.now += 18 * kSecond;
+      EXPECT_EQ(nat.leave(keepalive(kOuter, second)).kind, kForgotten);
+      EXPECT_EQ(nat.leave(keepalive(kOuter, second)).kind, kUnknown);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace cw::packet::played
