@@ -20,3 +20,16 @@ We first keyed by the connection as it entered. Behind a NAT that may be a guess
 
 **What passes.** A function that moves a connection from its first frame on, while it changes an Ethernet address or carries nothing else between those two. That is what a router does, and any function may already send a frame to another Ethernet address.
 **What is never clean.** A bridge that sorts one pair of addresses' frames into VLANs by their ports. It would need the permission.
+
+## The permission after all
+
+That rule believes a function's first choice, so moved first frames read clean ([N2703](bugs/N2703-first-frames-in-other-vlan-clean.md)): about 150 of 200, and none of the 400 honest ones.
+
+| Option | Why not |
+|---|---|
+| Read the files twice, and believe the way that keeps the VLAN | It mends only files. Live, the first blocks have their verdicts before the second way shows. |
+| Doubt every change of tags, with no setting | No router on a trunk would ever be clean. |
+| Accuse a change without the permission | Chains would be accused after an upgrade. |
+
+Only the chosen one was built: without `retag` a change is unknown, and with it the rule above holds. In N2703's case 212 packets are now unknown, with all the moved ones, and 371 are clean.
+The bits were not all taken, as we had thought. Two of the eight, for `drop` and `send`, are never sent or stored.

@@ -13,4 +13,4 @@ Class: CRASH
 
 **What we did.** A run that is over two hours after the last is refused, since `tag` never leaves over one. That ends this case. Many runs an hour apart still cost time in proportion, which is [N1972](N1972-a-far-time-in-a-manifest-slows-verify.md).
 
-**Test.** `tests/finds/newcomer/manifest_time_hangs_verify.py`.
+**Test.** `BadInput.H1004_*` has replaced the tester's script.

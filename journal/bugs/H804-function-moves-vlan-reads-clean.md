@@ -1,6 +1,6 @@
-# H804: If a function moves a connection's first frames into another VLAN, those still read clean (N2703).
+# H804: A bridging function with no permission can move some of a connection's frames into another VLAN, and they read clean.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
@@ -18,4 +18,4 @@ so this needs a decision. Cause: tags are only in the envelope, which is compare
 
 **Since.** A tester (a model) found [N2702](N2702-bridge-behind-router-moves-vlan-clean.md) and [N2710](N2710-function-changes-vlan-kind-clean.md), which are fixed. What is left is [N2703](N2703-first-frames-in-other-vlan-clean.md).
 
-**Left.** It was found as: "A bridging function with no permission can move some of a connection's frames into another VLAN, and they read clean." That case passes. The entry stays open for [N2703](N2703-first-frames-in-other-vlan-clean.md).
+N2703 is fixed too: a change of tags now needs the permission `retag`, and the rule above holds for a function that has it.

@@ -9,4 +9,4 @@ Two translating functions stand in a row, and the first blocks two datagrams. Th
 
 **Fix.** It went with [the rule for entering a function](../entering-a-function.md).
 
-**Test.** `tests/finds/field/policy_drops_accuse_next_nat.py`. It showed the bug in 60 of 60 runs before that rule, and in none of 30 with it. It takes TCP beside the blocked datagrams. Among datagrams alone we saw no finding.
+**Test.** `Blame.H806_*` has replaced the tester's script. That showed the bug in 60 of 60 runs before that rule, and in none of 30 with it. It takes TCP beside the blocked datagrams. Among datagrams alone we saw no finding.

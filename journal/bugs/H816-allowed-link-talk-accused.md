@@ -1,6 +1,6 @@
-# H816: In capture files, a permitted bridge's broadcast ARP still accuses the link before it (N2705).
+# H816: In capture files, the ARP of a function that has link_talk or may send reads as the last link's injection.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
@@ -15,4 +15,4 @@ A bridge's own ARP is 3 inject on the last link, with `link_talk` and with `--ma
 
 **Since.** What is left is [N2705](N2705-bridges-own-arp-accuses-link-before.md).
 
-**Left.** It was found as: "In capture files, the ARP of a function that has link_talk or may send reads as the last link's injection." That case passes. The entry stays open for [N2705](N2705-bridges-own-arp-accuses-link-before.md).
+That is fixed too.

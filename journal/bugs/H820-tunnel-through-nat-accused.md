@@ -1,6 +1,6 @@
-# H820: In capture files, a NAT is still accused for ERSPAN, or for ARP in VXLAN (N2707).
+# H820: In capture files, a NAT that translates the outer header of a client's own GRE tunnel is accused, and so is the next link.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
@@ -16,4 +16,4 @@ A NAT translates the outer header of ten GRE packets: 10 modify at the NAT, and 
 
 **Since.** This caused [N2700](N2700-nat-redirects-tunnel-packet-clean.md), which is fixed. What is left is [N2707](N2707-other-tunnels-through-nat-accused.md).
 
-**Left.** It was found as: "In capture files, a NAT that translates the outer header of a client's own GRE tunnel is accused, and so is the next link." That case passes. The entry stays open for [N2707](N2707-other-tunnels-through-nat-accused.md).
+That is fixed too.

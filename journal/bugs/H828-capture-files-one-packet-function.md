@@ -9,4 +9,4 @@ A function with `nat,normalize` repeats one ACK. That is 1 inject and 1 modify, 
 
 **Fix.** It went with [the rule for entering a function](../entering-a-function.md).
 
-**Test.** `tests/finds/field/repeated_ack_blamed_on_later_connection.py`. It showed the bug in 60 of 60 runs before that rule, and in none of 30 with it.
+**Test.** `Blame.H828_*` has replaced the tester's script. That showed the bug in 60 of 60 runs before that rule, and in none of 30 with it.

@@ -12,4 +12,4 @@ It is of H826's kind, and a regression of 1ff360d4: the earlier build had no fin
 
 **What we did.** For a capture's first 16 ties, before the clock is borne out, a bare segment is believed wherever it is found.
 
-**Test.** `tests/finds/field/first_syns_blocked_accuse_randomizer.py`.
+**Test.** `Blame.N2423_*` has replaced the tester's script.

@@ -11,6 +11,6 @@ The script showed it in 10 of 10 runs, and its control in 0 of 10.
 
 **Cause.** Only read. `fit_changed_tunnel` is asked only where `fit` sees a difference. Packets that keep their tunnel, or change it as nearly all do, teach `tunnels_` nothing, so the odd one is its first. Nor are the latter's headers compared.
 
-**Test.** `tests/finds/field/nat_redirects_tunnel_packet_clean.py`, which failed before the fix.
+**Test.** `Around.N2700_*` has replaced the tester's script, which failed before the fix.
 
 **Fix.** Behind a NAT every tunnel packet whose inner one is unchanged now goes through the outer tie, so each teaches it. One that breaks with the others is at least in doubt.

@@ -11,6 +11,6 @@ The script showed it in 10 of 10 runs, and its control in 0 of 10.
 
 **Cause.** Only read. `form_of` now has a form for each such protocol, and `form_beyond` takes any other frames, even permitted answers, for the same packets unwrapped.
 
-**Test.** `tests/finds/field/rejected_protocol_refused.py`, which failed before the fix.
+**Test.** `Around.N2701_*` has replaced the tester's script, which failed before the fix.
 
 **Fix.** ICMP packets that only the other capture has are not frames in a form's place. Nor is UDP a wrapping if the other capture has datagrams to that port.

@@ -10,6 +10,6 @@ The script showed it in 10 of 10 runs, and its control in 0 of 10.
 
 **Cause.** Only read. `is_odd_around` takes the VLAN and the addresses from `original.packet`, the first capture's, and not from the function's input.
 
-**Test.** `tests/finds/field/bridge_behind_router_moves_vlan_clean.py`, which failed before the fix.
+**Test.** `Around.N2702_*` has replaced the tester's script, which failed before the fix.
 
 **Fix.** The function's input notes a frame's VLANs and addresses where they differ from the first capture's, and the output is held to those.

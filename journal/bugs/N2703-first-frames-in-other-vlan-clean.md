@@ -1,6 +1,6 @@
 # N2703: If a function moves a connection's first frames to another VLAN, they read clean and the honest rest does not.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 041d469f.
@@ -9,6 +9,10 @@ Class: CLEAN
 Live, with kernel taps and the first 300 of 1,250 moved, 115 were clean and 1,135 `unchecked_change` (one run).
 The script showed it in 10 of 10 runs, and its control in 0 of 10.
 
-**Cause.** Only read. `KeptVlans::admit` believes the first way that it sees. A live witness cannot know better at that time, but files hold both ways, and show which one kept the VLAN.
+**Cause.** Any function was trusted to choose a VLAN, so `KeptVlans::admit` believed the first way that it saw.
 
-**Test.** `tests/finds/field/first_frames_in_other_vlan_clean.py`, which is expected to fail.
+**Fix.** A function may change tags only with the new permission `retag`. Without it each frame that leaves in another VLAN is unknown, live and in files. [The options](../holding-a-function-to-its-vlans.md#the-permission-after-all) are apart.
+
+**Cost.** After an upgrade, a function that changes tags reads `unchecked_change` until it has `retag`. So it does in files if only one of its two captures has tags. With `retag` its first choice is believed, as a NAT's is.
+
+**Test.** `Unchecked.N2703_*` and `Around.N2703_*`. The script that first showed the bug passes, and failed before the fix.

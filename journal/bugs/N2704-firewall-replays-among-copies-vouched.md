@@ -11,6 +11,6 @@ The script showed it in 10 of 10 runs, and its control in 0 of 10.
 
 **Cause.** Only read. `Aligner::follow_its_entry` skips `Slips` behind a function that may drop. That is right for copies that seem late, but no drop makes them early. And `Slips::note` takes the first delay for the true one.
 
-**Test.** `tests/finds/field/firewall_replays_among_copies_vouched.py`, which failed before the fix.
+**Test.** `Blame.N2704_*` has replaced the tester's script, which failed before the fix.
 
 **Fix.** Behind a function that may drop, copies that are early count. A drop of the very first copy is still open, under [N580](N580-swap-among-only-copies.md).

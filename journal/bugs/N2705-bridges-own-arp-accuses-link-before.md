@@ -1,6 +1,6 @@
 # N2705: In capture files, the broadcast ARP of a bridge with `link_talk` reads as an injection by the link before it.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 041d469f.
@@ -8,6 +8,10 @@ Class: WRONG
 **How it showed.** Promise 4. A bridge floods its own requests from both ports, so a capture of both directions at its input holds them too. Three requests are 3 `inject` at `tagger>bridge`. It is left of H816, where they accused the last link. H815's entry gives it as a cost.
 The script showed it in 10 of 10 runs, and its control in 0 of 10.
 
-**Cause.** Only read. `pass_unknown` logs chatter that reaches the exit at the first capture that has it, though the function behind that capture may have sent it.
+**Cause.** `pass_unknown` logged chatter at the first capture that had it. A capture does not say which way a frame went, so a link's forgery and a function's own broadcast write the same files.
 
-**Test.** `tests/finds/field/bridges_own_arp_accuses_link_before.py`, which is expected to fail.
+**Fix.** A neighbour's frame that a later function with `link_talk` or `may_send` also lets out counts from that function's output on. It is untied there, so it is no finding and no policy, and `verify` exits 3.
+
+**Cost.** ARP that a hop forges in front of such a function is unknown, where it was `inject`.
+
+**Test.** `Around.N2705_*`. The script that first showed the bug passes, and failed before the fix. Our first try only marked the frame as doubtful. On busy traffic it then counted as a clean block's policy, which the test caught.

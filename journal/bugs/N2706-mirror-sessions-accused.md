@@ -11,6 +11,6 @@ The script showed it in 10 of 10 runs, and its control in 0 of 10.
 
 **Cause.** Only read. `shares_mirrors` is one flag for all the mirrors of two captures, at every depth, and a tenth of equal headers sets it.
 
-**Test.** `tests/finds/field/mirror_sessions_accused.py`, which failed before the fix.
+**Test.** `Around.N2706_*` has replaced the tester's script, which failed before the fix.
 
 **Fix.** Each pair of mirror ends is judged by itself. A difference is a finding only if nearly all of its frames have the same headers in both captures. If only some have, it is a doubt.

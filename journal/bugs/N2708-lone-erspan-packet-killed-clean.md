@@ -10,6 +10,6 @@ The script showed it in 10 of 10 runs, and its control in 0 of 10.
 
 **Cause.** Only read. With no equal headers the captures pass for two mirror sessions, though nearly all their frames are in no mirror. `is_killed` is then not asked.
 
-**Test.** `tests/finds/field/lone_erspan_packet_killed_clean.py`, which failed before the fix.
+**Test.** `Around.N2708_*` has replaced the tester's script, which failed before the fix.
 
 **Fix.** Other headers pass for a second session only if most of the capture is mirrored. Otherwise they are a doubt.

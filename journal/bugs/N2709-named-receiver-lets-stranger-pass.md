@@ -11,6 +11,6 @@ The script showed it in 10 of 10 runs, and its control in 0 of 10.
 
 **Cause.** Only read. `Receivers::needs_no_name` lets each host have its own receiver as soon as every next hop is named.
 
-**Test.** `tests/finds/field/named_receiver_lets_stranger_pass.py`, which failed before the fix.
+**Test.** `Around.N2709_*` has replaced the tester's script, which failed before the fix.
 
 **Fix.** Hosts may have their own receivers only on a link that has no next hop for them, and keeps none of their addresses. Any other needs its name.

@@ -11,6 +11,6 @@ The script showed it in 10 of 10 runs, and its control in 0 of 10.
 
 **Cause.** Only read. `KeptVlans::Place` holds the tags' numbers and not their types.
 
-**Test.** `tests/finds/field/function_changes_vlan_kind_clean.py`, which failed before the fix.
+**Test.** `Around.H804_N2710_*` has replaced the tester's script, which failed before the fix.
 
 **Fix.** The outer tag's type is a part of the VLAN's name, live too.

@@ -11,6 +11,6 @@ The script showed it in 10 of 10 runs, and its control in 0 of 10.
 
 **Cause.** Not traced. It is likely the fix of H823: copies of one packet are not `are_several`, so the extra frame no longer joins their family. With two such connections the answer is right.
 
-**Test.** `tests/finds/field/replayed_keepalive_counted_twice.py`, which failed before the fix.
+**Test.** `Blame.N2711_*` has replaced the tester's script, which failed before the fix.
 
 **Fix.** The guess was right. An unknown frame joins a family if any two packets have its contents, equal or not.

@@ -8,7 +8,7 @@ namespace cw {
 namespace {
 
 constexpr auto kNames = std::to_array<std::string_view>(
-    {"nat", "normalize", "reject", "link_talk", "trailer", "flush"});  // By bit.
+    {"nat", "normalize", "reject", "link_talk", "trailer", "flush", "retag"});  // By bit.
 
 }  // namespace
 
@@ -40,6 +40,7 @@ Result<Allowance> parse_allowance(std::string_view text) {
                 "'{0}' needs a selector, as in '{0} tcp port 443'; for all packets use may_{0}", name);
   }
   if (*permission == kFlush) return fail(Code::kInvalid, "'flush' takes no selector; give that to 'nat'");
+  if (*permission == kRetag) return fail(Code::kInvalid, "'retag' takes no selector");
   if (const Result<Selector> selector = parse_selector(text.substr(space + 1)); !selector)
     return selector.error();
   return Allowance{*permission, std::string(text.substr(space + 1))};

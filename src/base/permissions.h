@@ -9,20 +9,22 @@
 namespace cw {
 
 // What a function may do to packets, as a set of bits. permit/change.h says what each allows.
-using Permissions = uint8_t;
+using Permissions = uint16_t;
 inline constexpr Permissions kNat = 1;
 inline constexpr Permissions kNormalize = 2;
 inline constexpr Permissions kReject = 4;
 inline constexpr Permissions kLinkTalk = 8;
 inline constexpr Permissions kTrailer = 16;
 inline constexpr Permissions kFlush = 32;  // With kNat: it may forget a translation at any time.
+inline constexpr Permissions kRetag = 64;
 inline constexpr Permissions kRewrites = kNat | kNormalize;
 inline constexpr Permissions kPacketPermissions = kRewrites | kReject;  // Those that concern IP packets.
-inline constexpr Permissions kAllPermissions = kPacketPermissions | kLinkTalk | kTrailer | kFlush;
+inline constexpr Permissions kAllPermissions = kPacketPermissions | kLinkTalk | kTrailer | kFlush | kRetag;
+static_assert(kAllPermissions <= UINT8_MAX, "Ties and findings hold them in a byte.");
 
 // `may_drop` and `may_send`, for some packets.
-inline constexpr Permissions kDrop = 64;
-inline constexpr Permissions kSend = 128;
+inline constexpr Permissions kDrop = 128;
+inline constexpr Permissions kSend = 256;
 
 Result<Permissions> parse_permission(std::string_view name);
 std::vector<std::string> permission_names(Permissions permissions);

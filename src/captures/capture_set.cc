@@ -295,6 +295,12 @@ Status CaptureSet::open_streams(const CaptureInput& first, const std::vector<Cap
       const pb::Function& function =
           i % 2 == 1 ? recording.chain.functions(i / 2) : pb::Function::default_instance();
       const bool is_exit = i + 1 == captures.size();
+      std::vector<const Survey*> talkers;
+      for (size_t output = (i + 1) | 1; output < captures.size(); output += 2) {
+        const pb::Function& later = recording.chain.functions(output / 2);
+        if (later.may_send() || (permissions_of(later) & kLinkTalk) != 0)
+          talkers.push_back(&surveys_.at(captures[output].name));
+      }
       packets = reconciled(
           *ordered, reference,
           {.point = i + 1 - skipped,
@@ -305,11 +311,12 @@ Status CaptureSet::open_streams(const CaptureInput& first, const std::vector<Cap
            .may_drop = function.may_drop(),
            .may_send = function.may_send(),
            .allowed = static_cast<Permissions>(permissions_of(function) & (kPacketPermissions | kFlush)),
-           .extras = static_cast<Permissions>(permissions_of(function) & (kLinkTalk | kTrailer)),
+           .extras = static_cast<Permissions>(permissions_of(function) & (kLinkTalk | kTrailer | kRetag)),
            .behind_nat = layout.is_behind_nat(i + 1),
            .of_chain = allowed_,
            .next = is_exit ? nullptr : &surveys_.at(captures[i + 1].name),
-           .exit = &surveys_.at(captures.back().name)});
+           .exit = &surveys_.at(captures.back().name),
+           .talkers = std::move(talkers)});
       if (!packets) return packets.error();
     }
     recording.captures.push_back(

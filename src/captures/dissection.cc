@@ -127,7 +127,7 @@ Dissected::Dissected(const packet::CapturedFrame& frame, const packet::Digester&
     const Tunnel tunnel =
         tunnel_of({&*layer, &*std::find_if(layer + 1, layers.end() - 1, is_ip) + 1}, digester);
     if (wrap == Wrap::kMirror) {
-      mirrors.push_back(tunnel);
+      mirrors.push_back({tunnel, *layer});
     } else {
       tunnels.push_back(tunnel);
     }
@@ -183,6 +183,48 @@ void Dissected::mend_length(packet::Layers& layers, Link link) {
     return;
   }
   layers = {packet::parse(bytes, link)};
+}
+
+Dissected Dissected::cut_out(uint32_t from, uint32_t size, uint16_t id_steps,
+                             const packet::Digester& digester) const {
+  const bool is_tcp = inner.connection.proto == packet::kTcp;
+  const size_t start = inner.body.data() - bytes.data();
+  const size_t headers =
+      inner.transport + (is_tcp ? (inner.body[inner.transport + 12] >> 4) * 4 : packet::kUdpSize);
+  const auto captured = [&](size_t at) { return inner.body.begin() + std::min(at, inner.body.size()); };
+  Dissected part(*this);
+  part.bytes = std::vector(bytes.begin(), bytes.begin() + start + std::min(headers, inner.body.size()));
+  part.bytes.insert(part.bytes.end(), captured(headers + from), captured(headers + from + size));
+  const auto move_over = [&](Parsed& layer) {
+    layer.body = Bytes(part.bytes).subspan(layer.body.data() - bytes.data());
+    if (layer.link_source != nullptr) layer.link_source = &part.bytes[layer.link_source - bytes.data()];
+  };
+  move_over(part.inner);
+  move_over(part.outer);
+  for (Mirror& mirror : part.mirrors) move_over(mirror.packet);
+
+  uint8_t* ip = &part.bytes[start];
+  uint8_t* transport = ip + inner.transport;
+  if (inner.connection.family == 4) {
+    packet::store_be16(ip + 2, headers + size);
+    packet::store_be16(ip + 4, packet::load_be16(ip + 4) + id_steps);
+  } else {
+    packet::store_be16(ip + 4, headers + size - packet::kIpv6Size);
+  }
+  if (is_tcp) {
+    packet::store_be32(transport + 4, packet::load_be32(transport + 4) + from);
+    if (from != 0) transport[packet::kTcpFlagsAt] &= ~packet::kTcpCwr;
+    if (headers + from + size != stated_size(inner))
+      transport[packet::kTcpFlagsAt] &= ~(packet::kTcpFin | packet::kTcpPsh);
+  } else {
+    packet::store_be16(transport + 4, packet::kUdpSize + size);
+  }
+  part.snapped = part.inner.cut = part.inner.body.size() < headers + size;
+  part.partial = false;
+  part.tail = partial ? 0 : tail;
+  part.digest = digester.digest_of(part.inner);
+  part.origin = {from, id_steps};
+  return part;
 }
 
 bool looks_merged(const Dissected& frame) {

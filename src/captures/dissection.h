@@ -20,6 +20,10 @@ struct Tunnel {
   Vitals vitals;
 };
 
+struct Mirror : Tunnel {
+  packet::Parsed packet;
+};
+
 // A frame, taken apart for comparing with frames that were captured in other ways. It owns its bytes.
 struct Dissected {
   using Wraps = boost::container::small_vector<uint64_t, 1>;
@@ -31,11 +35,15 @@ struct Dissected {
   // The digest of the innermost packet's first `size` bytes.
   Digest digest_of_first(size_t size, const packet::Digester& digester) const;
 
+  // So many bytes of a merged frame's TCP or UDP payload, as the packet that an offload would cut from it.
+  // That is likeliest to have the frame's IPv4 id plus `id_steps`.
+  Dissected cut_out(uint32_t from, uint32_t size, uint16_t id_steps, const packet::Digester& digester) const;
+
   std::vector<uint8_t> bytes;
   packet::Parsed outer;  // The outermost tunnel, or else the same as `inner`.
   packet::Parsed inner;
   boost::container::small_vector<Tunnel, 1> tunnels;  // Outermost first.
-  std::vector<Tunnel> mirrors;
+  std::vector<Mirror> mirrors;
   Wraps wraps;            // Hashes of the addresses of each tunnel and mirror, outermost first.
   uint64_t wrapping = 0;  // Of all those; 0 with none.
 
@@ -61,7 +69,16 @@ struct Dissected {
   Nanos clock = 0;
   uint64_t lost_before = 0;
 
+  // Set by cut_out(): no capture holds this very packet.
+  struct Origin {
+    uint32_t from = 0;
+    uint16_t id_steps = 0;
+  };
+  std::optional<Origin> origin;
+
  private:
+  Dissected(const Dissected&) = default;
+
   void mend_length(packet::Layers& layers, packet::Link link);
   Tunnel tunnel_of(std::span<const packet::Parsed> layers, const packet::Digester& digester) const;
 };

@@ -61,14 +61,21 @@ struct Original {
   bool of_reference = point == 0;        // It is one of the reference's packets, or has succeeded one.
   std::vector<packet::Digested> merged;  // Others that it stands for too.
 
+  // If it is a TCP segment that only joins them: itself and those, in the order of their bytes.
+  struct Member {
+    packet::Digested identity;
+    uint32_t size = 0;
+    bool of_reference = false;
+  };
+  std::vector<Member> members;
+
   // Such a function is given frames, and not the packets that they were recut from. Each such frame is an
   // Original too, which only that function's ties know of.
   struct Part {
-    std::shared_ptr<Original> of;  // Null if no packet has these bytes.
+    std::shared_ptr<Original> of;
     uint32_t from = 0;
     uint32_t to = 0;
     uint32_t size = 0;  // Of all that packet's.
-    packet::Digested left_over;
   };
   std::vector<Part> parts;
 
@@ -84,6 +91,7 @@ struct Original {
   std::vector<Arrival> arrivals;
 
   bool awaited_at(size_t later) const { return point < later && (taken >> later & 1) == 0; }
+  bool may_be_divided() const { return !members.empty() && covers.empty(); }
   Cover* cover_at(size_t at) {
     const auto found = std::ranges::find(covers, at, &Cover::point);
     return found == covers.end() ? nullptr : &*found;

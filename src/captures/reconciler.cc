@@ -9,7 +9,6 @@ using packet::Chatter;
 
 constexpr uint64_t kMinReach = 512;
 constexpr uint64_t kMaxByClock = 1 << 16;  // Originals read on the word of the clock alone.
-constexpr size_t kMaxLooks = 4096;
 constexpr size_t kFewCopies = 256;
 constexpr size_t kMaxHintsInVain = 4096;  // The function is then altering what no permission covers.
 constexpr size_t kHabitsAhead = 1024;     // Packets that are counted before a change is judged.
@@ -117,13 +116,17 @@ bool Reconciler::step() {
                        !is_only_recut(tied);
   Match found = is_tied ? Match() : match(waiting_.front());
   if (may_be_shifted(waiting_.front(), found.pieces)) found.pieces.clear();
-  if (place_.allowed == 0 && found.whole == nullptr && found.pieces.empty()) {
-    if (searched_ == 0) searched_ = search();
+  if (place_.allowed == 0 && found.whole == nullptr &&
+      (found.pieces.empty() || std::ranges::any_of(found.pieces, &Piece::is_strange))) {
+    if (searched_ == 0 && found.pieces.empty()) searched_ = search();
     // It may be a packet that an earlier capture was the first to hold.
     for (Reconciler* earlier : place_.earlier)
       earlier->run_until(std::max(reached_, waiting_.front().clock + offset_.value_or(0)));
     found = match(waiting_.front());
   }
+  if (tied.kind == packet::TieKind::kUnknown && found.whole == nullptr && found.pieces.empty() &&
+      cut_first_frame())
+    return true;
   Dissected frame = std::move(waiting_.front());
   waiting_.pop_front();
   waiting_bytes_ -= sizeof frame + frame.bytes.size();
@@ -416,14 +419,24 @@ bool Reconciler::stays_on_its_link(Chatter chatter) const {
 
 void Reconciler::pass_unknown(Dissected frame, packet::Interior::Tie tie) {
   // A neighbour's own chatter counts only if it leaves the chain.
-  if (frame.chatter != Chatter::kNone && !reference_.hears(frame) && pairs_[0].ours.explain(frame) &&
-      (place_.is_exit
-           ? stays_on_its_link(frame.chatter)
-           : frame.chatter == Chatter::kOneLink || !exit_is_bridged_ || !place_.exit->has_chatter(frame)))
+  const bool is_neighbours =
+      frame.chatter != Chatter::kNone && !reference_.hears(frame) && pairs_[0].ours.explain(frame);
+  if (is_neighbours && (place_.is_exit ? stays_on_its_link(frame.chatter)
+                                       : frame.chatter == Chatter::kOneLink || !exit_is_bridged_ ||
+                                             !place_.exit->has_chatter(frame)))
     return originals_.excuses.add(0, place_.point, "been added by a neighbour, as with LLDP or ARP");
 
+  // A function floods its own from both ports, and a capture does not say which way a frame went. So what
+  // lies on both sides of one that may talk counts from its output on, and is in doubt.
+  const bool may_talk = place_.may_send || (place_.extras & kLinkTalk) != 0;
+  const auto has_it = [&](const Survey* other) { return other->has_chatter(frame); };
+  if (is_neighbours && !may_talk && std::ranges::any_of(place_.talkers, has_it)) return;
+  const bool on_both_sides = is_neighbours && may_talk && std::ranges::any_of(pairs_, [&](const Pair& pair) {
+                               return has_it(&pair.earlier);
+                             });
+  if (on_both_sides) tie = {packet::TieKind::kForgotten};
   if (frame.chatter != Chatter::kNone && place_.after_function && tie.kind == packet::TieKind::kUnknown &&
-      !pairs_.back().earlier.has_chatter(frame))
+      !has_it(&pairs_.back().earlier))
     tie = (place_.extras & kLinkTalk) != 0 ? packet::Interior::Tie{packet::TieKind::kChatter}
                                            : packet::Interior::Tie{.lacks = kLinkTalk};
   if (tie.kind == packet::TieKind::kUnknown) excuse_if_untiable(frame, tie);
@@ -435,18 +448,22 @@ void Reconciler::pass_unknown(Dissected frame, packet::Interior::Tie tie) {
     frame.identity.digest = other_than(frame.digest, 0);  // It was of the first segment alone.
   // A link that undoes a function's change has changed the packet too.
   if (originals_.was_succeeded(frame)) frame.identity.digest = other_than(frame.identity.digest, 0);
-  pass(frame.identity, frame.snapped, false);
+  pass(frame.identity, frame.snapped || on_both_sides, false);
   if (tie.kind != packet::TieKind::kUnknown || tie.lacks != 0) {
     ready_.back()->tie = tie.kind;
     ready_.back()->lacks = tie.lacks;
     ready_.back()->untied = tie.stands_for;
     if (place_.allowed != 0) note_unfinished(tie);
   }
-  const Nanos time = std::max(reached_, frame.clock + offset_.value_or(0));
   if (tie.kind == packet::TieKind::kUnknown && place_.behind_nat && !place_.may_send) doubt_lookalikes(frame);
-  if (place_.is_exit) return;
+  if (!place_.is_exit) add_original(std::move(frame));
+}
+
+std::shared_ptr<Original> Reconciler::add_original(Dissected frame) {
+  const Nanos time = std::max(reached_, frame.clock + offset_.value_or(0));
   originals_.add(
       {.packet = std::move(frame), .time = time, .number = reached_number_, .point = place_.point});
+  return originals_.since(0).back();
 }
 
 // The manifest counts the reference's chatter, so what was never meant to come this far is made up for.

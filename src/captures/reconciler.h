@@ -32,11 +32,12 @@ class Reconciler {
     bool may_drop = false;  // These are that function's.
     bool may_send = false;
     Permissions allowed = 0;
-    Permissions extras = 0;  // kLinkTalk and kTrailer, which `allowed` leaves out.
+    Permissions extras = 0;  // kLinkTalk, kTrailer and kRetag, which `allowed` leaves out.
     bool behind_nat = false;
     Permissions of_chain = 0;      // What any of its functions is allowed.
     const Survey* next = nullptr;  // Of the capture after this one, if any.
     const Survey* exit = nullptr;
+    std::vector<const Survey*> talkers;  // Of the later outputs of functions that may send chatter.
     std::vector<Reconciler*> earlier;
   };
 
@@ -53,6 +54,7 @@ class Reconciler {
 
  private:
   static constexpr Nanos kKeptBehind = 10 * kSecond;
+  static constexpr size_t kMaxLooks = 4096;
 
   // An original of which some pieces have come. It keeps a place among the packets that are passed on.
   struct Begun {
@@ -118,14 +120,17 @@ class Reconciler {
   bool may_be_shifted(const Dissected& frame, const std::vector<Piece>& pieces) const;
   packet::Interior::Tie tie(const Dissected& frame);
   packet::Interior::Tie tie_in_reach(const Dissected& frame);
+  bool cut_first_frame();
   bool is_only_recut(const packet::Interior::Tie& tie) const;
   void note_left(const Original& given, const Original::Cover& seen, std::vector<Left>& left);
   bool take_tied(Dissected& frame, packet::Interior::Tie& tie);
+  static std::vector<Original::Member> members_of(const Original& successor, std::span<const Left> left);
   void note_unfinished(const packet::Interior::Tie& tie);
   void name_as_sent(Dissected& frame, const packet::Interior::Tie& tie);
 
   // These are in reconciler_around.cc.
   Likeness fit(const Dissected& frame, const Original& original, bool whole) const;
+  packet::Interior::Tie tie_carried(const Dissected& frame);
   void tie_tunnel(const Dissected& frame, const packet::Interior::Packet& entered, Likeness& around,
                   bool& same);
   bool is_odd_around(const Dissected& frame, Original& original);
@@ -134,12 +139,14 @@ class Reconciler {
   // These are in reconciler_pieces.cc.
   std::vector<Piece> pieces_of(const Dissected& frame) const;
   Whereabouts whereabouts_of(const Dissected& frame) const;
-  Match match(const Dissected& frame) const;
+  Match match(const Dissected& frame);
+  bool divide(Original& joined);
   void take_pieces(Dissected frame, const std::vector<Piece>& pieces);
   void settle_begun();
   const Original::Cover* cover_before(Original& original);
   std::optional<CapturedPacket> settle(const Begun& begun);
-  void pass_left_over(const Dissected& frame, size_t part);
+  packet::Digested pass_left_over(const Dissected& frame, size_t part);
+  std::shared_ptr<Original> add_original(Dissected frame);
 
   Original* find(const Dissected& frame) const;
   Original* find_same(const Dissected& frame) const;
@@ -178,7 +185,8 @@ class Reconciler {
   std::optional<packet::Interior> all_read_;  // See enter_those_of().
   uint64_t next_read_ = 0;
   Twins twins_;
-  packet::Interior tunnels_;  // Of the outer packets whose inner ones have been tied.
+  packet::Interior tunnels_;          // Of the outer packets whose inner ones have been tied.
+  packet::Interior::Packet carried_;  // What tie_carried() last tied.
   packet::KeptVlans kept_vlans_;
   bool has_tied_tunnels_ = false;  // Else each side of the function may have a tunnel of its own.
   GuessedEnds guessed_ends_;
@@ -215,6 +223,7 @@ class Reconciler {
   uint64_t lost_ = 0;    // Not yet passed on.
   uint64_t all_lost_ = 0;
   size_t most_merged_ = 1;
+  std::set<uint32_t> segment_sizes_;  // The longest few of the TCP payloads that have entered the function.
   boost::unordered_flat_map<Tag, packet::Digested> known_as_;  // Where an original's tag is not the frame's.
 };
 

@@ -53,18 +53,52 @@ Likeness Reconciler::fit(const Dissected& frame, const Original& original, bool 
                   tails_fit ? mirrors : Likeness::kDoubtful);
 }
 
+// An Interior takes only IP. Anything else in a tunnel is known by its bytes, and tie_tunnel() judges the
+// rest.
+packet::Interior::Tie Reconciler::tie_carried(const Dissected& frame) {
+  const packet::Parsed* ours = survey_.carrier_of(frame);
+  if (ours == nullptr) return {};
+  const Whereabouts where = whereabouts_of(frame);
+  const auto carrier_of = [&](const Original* original) {
+    return pairs_[original->point].earlier.carrier_of(original->packet);
+  };
+  // A broadcast is sent to each end of a tunnel at once.
+  const auto rank = [&](const Original* original) {
+    const packet::Parsed& theirs = *carrier_of(original);
+    const auto [place, order] = where.rank_of(original->time);
+    return std::tuple(place, theirs.connection.dest != ours->connection.dest,
+                      packet::fragment_of(theirs).id != packet::fragment_of(*ours).id, order);
+  };
+  const std::span<Original* const> like = originals_.like(frame);
+  const Original* best = nullptr;
+  for (const Original* original : like.first(std::min(like.size(), kMaxLooks))) {
+    if (original->awaited_at(place_.point) && original->packet.digest == frame.digest &&
+        carrier_of(original) != nullptr && (best == nullptr || rank(original) < rank(best)))
+      best = original;
+  }
+  if (best == nullptr) return {};
+  const std::shared_ptr<Original>& given = originals_.since(best->serial).front();
+  carried_ = {std::make_shared<Given>(Given{given, given}), best->packet.inner, frame.digest,
+              best->packet.identity, best->time};
+  return {.kind = packet::TieKind::kSame, .entered = {&carried_}};
+}
+
 // A live witness ties the outermost packet. This does so too, and corrects what fit() and the inner tie said.
 void Reconciler::tie_tunnel(const Dissected& frame, const packet::Interior::Packet& entered, Likeness& around,
                             bool& same) {
   const std::shared_ptr<Original>& given = Given::of(entered).original;
   const Dissected& first = given->packet;
-  if (frame.tunnels.empty() || first.tunnels.empty()) return;
-  tunnels_.enter({given, first.outer, digester_.digest_of(first.outer), first.identity, given->time});
-  const packet::Interior::Tie tied =
-      tunnels_.leave(frame.outer, digester_.digest_of(frame.outer), given->time);
+  const packet::Parsed* ours = survey_.carrier_of(frame);
+  const packet::Parsed* theirs = pairs_[given->point].earlier.carrier_of(first);
+  if (ours == nullptr || theirs == nullptr) return;
+  tunnels_.enter({given, *theirs, digester_.digest_of(*theirs), first.identity, given->time});
+  const packet::Interior::Tie tied = tunnels_.leave(*ours, digester_.digest_of(*ours), given->time);
   using enum packet::TieKind;
   if (tied.kind == kChanged && !tied.entered.front()->altered) {
     around = tied.entered.front()->doubtful ? Likeness::kDoubtful : Likeness::kSame;
+    if (!frame.mirrors.empty() && !first.mirrors.empty() &&
+        is_killed(frame.mirrors.back(), first.mirrors.back()))
+      around = Likeness::kChanged;
     same = false;
   } else if (tied.kind == kUnknown ? tied.like != nullptr && tied.lacks == 0 && has_tied_tunnels_
                                    : tied.kind != kSame) {
@@ -95,7 +129,7 @@ bool Reconciler::is_odd_around(const Dissected& frame, Original& original) {
     if (arrival.point + 1 == place_.point) entry = arrival.place;
   }
   return !kept_vlans_.admit(std::array{entry}, place_of(frame), hash_of(frame.tag, frame.vantage),
-                            frame.clock) ||
+                            (place_.extras & kRetag) != 0, frame.clock) ||
          has_own_trailer(frame, original);
 }
 

@@ -31,9 +31,8 @@ bool keeps_frames_whole(const Cover& cover, const Cover& part) {
 std::vector<Piece> Reconciler::pieces_of(const Dissected& frame) const {
   std::vector<Piece> pieces = recut_.pieces_of(frame, whereabouts_of(frame), reached_ - kOvertakenLimit);
   // With no sign of an offload, a segment that has other bytes after its own was lengthened, and not merged.
-  const auto is_strange = [](const Piece& piece) { return piece.original == nullptr || piece.altered; };
   if (pieces.size() > 1 && !frame.inner.fragment && most_merged_ == 1 && !looks_merged(frame) &&
-      std::ranges::count_if(pieces, is_strange) + 1 == std::ssize(pieces))
+      std::ranges::count_if(pieces, &Piece::is_strange) + 1 == std::ssize(pieces))
     return {};
   for (Piece& piece : pieces) {
     if (piece.original == nullptr) continue;
@@ -58,10 +57,39 @@ Whereabouts Reconciler::whereabouts_of(const Dissected& frame) const {
   return {offset_ ? std::optional(frame.clock + *offset_) : std::nullopt, last_taken_};
 }
 
+// Once a capture shows the packets of a joined frame apart, each has its own fate from there on.
+bool Reconciler::divide(Original& joined) {
+  if (!joined.may_be_divided()) return false;
+  uint32_t from = 0;
+  uint16_t nth = 0;
+  for (const Original::Member& member : std::exchange(joined.members, {})) {
+    Dissected packet =
+        joined.packet.cut_out(std::exchange(from, from + member.size), member.size, nth++, digester_);
+    packet.identity = member.identity;
+    originals_.add({.packet = std::move(packet),
+                    .time = joined.time,
+                    .number = joined.number,
+                    .point = joined.point,
+                    .taken = joined.taken,
+                    .of_reference = member.of_reference,
+                    .uncovered = joined.uncovered,
+                    .changes = joined.changes,
+                    .arrivals = joined.arrivals});
+  }
+  joined.taken = UINT32_MAX;
+  return true;
+}
+
 // A part of one packet may equal the whole of another, which was sent again.
-Reconciler::Match Reconciler::match(const Dissected& frame) const {
+Reconciler::Match Reconciler::match(const Dissected& frame) {
   Original* whole = find(frame);
-  if (whole == nullptr) return {nullptr, pieces_of(frame)};
+  if (whole == nullptr) {
+    std::vector<Piece> pieces = pieces_of(frame);
+    const auto divides = [&](const Piece& piece) {
+      return piece.original != nullptr && divide(*piece.original);
+    };
+    return std::ranges::any_of(pieces, divides) ? match(frame) : Match{nullptr, std::move(pieces)};
+  }
   const Whereabouts where = whereabouts_of(frame);
   const bool is_plain = !reconciles_ && where.place_of(whole->time) == Whereabouts::Place::kOnTime;
   if (is_plain || frame.inner.connection.proto != packet::kTcp) return {whole};
@@ -80,10 +108,18 @@ void Reconciler::take_pieces(Dissected frame, const std::vector<Piece>& pieces) 
   for (const Piece& piece : pieces) packets += piece.original != nullptr ? piece.original->merged.size() : 0;
   most_merged_ = std::max(most_merged_, packets);
   const bool merged = pieces.size() > 1 && !frame.inner.fragment;
+  uint32_t done = 0;
   for (const Piece& piece : pieces) {
-    if (piece.original == nullptr) {
-      pass_left_over(frame, &piece - pieces.data());
-      if (place_.before_change) parts.push_back({.left_over = ready_.back()->digested});
+    const uint32_t size = piece.to - piece.from;
+    done += size;
+    // A packet that was added or altered goes on as its own, as it would if it had not been merged.
+    if (piece.original == nullptr ||
+        (merged && piece.altered && size == piece.size && !piece.original->packet.inner.fragment)) {
+      const size_t nth = &piece - pieces.data();
+      Dissected packet = frame.cut_out(done - size, size, nth, digester_);
+      name_as_sent(frame, {});
+      packet.identity = pass_left_over(frame, nth);
+      if (!place_.is_exit) parts.push_back({add_original(std::move(packet)), 0, size, size});
       continue;
     }
     Original& original = *piece.original;
@@ -176,10 +212,11 @@ std::optional<CapturedPacket> Reconciler::settle(const Begun& begun) {
   return tell(as_new, !dropped_frames);
 }
 
-void Reconciler::pass_left_over(const Dissected& frame, size_t part) {
+packet::Digested Reconciler::pass_left_over(const Dissected& frame, size_t part) {
   packet::Digested packet = frame.identity;
   packet.digest = other_than(frame.digest, part + 1);
   pass(packet, false, false);
+  return packet;
 }
 
 }  // namespace cw::verify

@@ -15,11 +15,18 @@ constexpr uint64_t kFarReach = 1 << 14;
 constexpr size_t kLateGlance = 32;      // So many of the unshown are looked at for every frame.
 constexpr size_t kNumbersGlance = 256;  // And so many of those outside, for every SYN.
 
+constexpr size_t kMostSegmentSizes = 256;
+constexpr uint32_t kMostSegments = 128;  // In one merged frame.
+
 // A packet may cross a function this much faster than those before it, and still seem due.
 constexpr Nanos kLeastEarly = kMillisecond;
 
 bool has_tcp_data(const Dissected& frame) {
   return frame.inner.connection.proto == packet::kTcp && frame.inner.payload < frame.inner.body.size();
+}
+
+uint32_t tcp_size_of(const Dissected& frame) {
+  return has_tcp_data(frame) && !frame.inner.fragment ? stated_size(frame.inner) - frame.inner.payload : 0;
 }
 
 Original& original_of(const Interior::Packet& packet) { return *Given::of(packet).original; }
@@ -29,14 +36,16 @@ Original& original_of(const Interior::Packet& packet) { return *Given::of(packet
 // Segments that were only merged go in as they were, since any function may give them back in other frames.
 void Reconciler::keep_for_function(Dissected frame, std::vector<Original::Part> parts) {
   const auto is_whole = [](const Original::Part& part) {
-    return part.of != nullptr && part.to - part.from == part.size && !part.of->packet.inner.fragment;
+    return part.to - part.from == part.size && !part.of->packet.inner.fragment;
   };
-  if (frame.inner.connection.proto == packet::kTcp && std::ranges::all_of(parts, is_whole)) return;
+  const bool shows_more = parts.size() == 1 && parts.front().of->packet.origin;
+  if (frame.inner.connection.proto == packet::kTcp && !shows_more && std::ranges::all_of(parts, is_whole))
+    return;
   for (const Original::Part& part : parts) {
-    if (part.of != nullptr) part.of->cover_at(place_.point)->as_frames = true;
+    if (part.of->point == place_.point) part.of->covers.push_back({.point = place_.point, .settled = true});
+    part.of->cover_at(place_.point)->as_frames = true;
   }
-  const Original& first =
-      *std::ranges::find_if(parts, [](const auto& part) { return part.of != nullptr; })->of;
+  const Original& first = *parts.front().of;
   frame.identity = first.packet.identity;
   recut_frames_.push_back(std::make_shared<Original>(Original{.packet = std::move(frame),
                                                               .time = first.time,
@@ -52,7 +61,6 @@ bool Reconciler::is_gone(Original& given) const {
     return !given.awaited_at(place_.point) || (before != nullptr && before->as_frames);
   }
   return std::ranges::any_of(given.parts, [&](const Original::Part& part) {
-    if (part.of == nullptr) return false;
     const Original::Cover* cover = part.of->cover_at(place_.point);
     return !part.of->awaited_at(place_.point) || (cover != nullptr && cover->overlaps(part.from, part.to));
   });
@@ -64,6 +72,8 @@ void Reconciler::enter(const std::shared_ptr<Original>& original) {
   const Dissected& packet = original->packet;
   interior_.enter({given, packet.inner, packet.digest, packet.identity, original->time});
   twins_.add(given);
+  if (tcp_size_of(packet) != 0 && !is_oversized(packet.inner)) segment_sizes_.insert(tcp_size_of(packet));
+  if (segment_sizes_.size() > kMostSegmentSizes) segment_sizes_.erase(segment_sizes_.begin());
 }
 
 // Whether the capture before the function, which lacks nothing, has so far shown nothing of it.
@@ -266,6 +276,7 @@ bool Reconciler::has_timely_packet(const Dissected& frame) {
 }
 
 Interior::Tie Reconciler::tie(const Dissected& frame) {
+  if (frame.inner.connection.family == 0 && (place_.allowed & kRewrites) != 0) return tie_carried(frame);
   Interior::Tie tied = interior_.leave(frame.inner, frame.digest, leaving_time(frame));
   for (const Interior::Packet* entered : tied.entered)
     twins_.put_likeliest_in(Given::of(*entered), whereabouts_of(frame),
@@ -316,12 +327,43 @@ Interior::Tie Reconciler::tie_in_reach(const Dissected& frame) {
   return tie(frame);
 }
 
+// One odd segment keeps a merged frame from being tied. If some other can be, this has each judged alone.
+bool Reconciler::cut_first_frame() {
+  const Dissected& frame = waiting_.front();
+  if ((place_.allowed & kRewrites) == 0 || frame.origin || frame.inner.cut || !looks_merged(frame))
+    return false;
+  const uint32_t total = tcp_size_of(frame);
+  for (const uint32_t size : segment_sizes_ | std::views::reverse) {
+    if (size >= total || total / size > kMostSegments) continue;
+    const auto segment = [&](uint32_t nth) {
+      Dissected part = frame.cut_out(nth * size, std::min(size, total - nth * size), nth, digester_);
+      part.identity.digest = other_than(frame.digest, nth + 1);
+      if (nth != 0) part.lost_before = 0;
+      return part;
+    };
+    const auto has_tie = [&](const Dissected& part) {
+      return interior_.foresee(part.inner, part.digest, leaving_time(part)) != nullptr;
+    };
+    if (!has_tie(segment(0)) && !has_tie(segment(1))) continue;
+    std::vector<Dissected> parts;
+    while (parts.size() * size < total) parts.push_back(segment(parts.size()));
+    waiting_bytes_ -= sizeof frame + frame.bytes.size();
+    waiting_.pop_front();
+    for (Dissected& part : parts | std::views::reverse) {
+      waiting_bytes_ += sizeof part + part.bytes.size();
+      waiting_.push_front(std::move(part));
+    }
+    return true;
+  }
+  return false;
+}
+
 // Whether it is a frame that left as it entered, of packets that the function has not changed.
 bool Reconciler::is_only_recut(const Interior::Tie& tie) const {
   if (tie.kind != TieKind::kSame || tie.entered.empty()) return false;
   const std::vector<Original::Part>& parts = original_of(*tie.entered.front()).parts;
   return !parts.empty() && std::ranges::none_of(parts, [&](const Original::Part& part) {
-    const Original::Cover* cover = part.of != nullptr ? part.of->cover_at(place_.point) : nullptr;
+    const Original::Cover* cover = part.of->cover_at(place_.point);
     return cover != nullptr && cover->changed;
   });
 }
@@ -329,10 +371,6 @@ bool Reconciler::is_only_recut(const Interior::Tie& tie) const {
 // `given` is a frame with parts. It adds the packets that this completes.
 void Reconciler::note_left(const Original& given, const Original::Cover& seen, std::vector<Left>& left) {
   for (const Original::Part& part : given.parts) {
-    if (part.of == nullptr) {
-      pass(part.left_over, false, false);
-      continue;
-    }
     Original& original = *part.of;
     const Original::Cover before = *cover_before(original);
     if (original.cover_at(place_.point) == nullptr)
@@ -353,7 +391,6 @@ void Reconciler::note_left(const Original& given, const Original::Cover& seen, s
 bool Reconciler::take_tied(Dissected& frame, Interior::Tie& tie) {
   if (tie.kind == TieKind::kUnknown || tie.entered.empty()) return false;
   for (const Interior::Packet* entered : tie.entered) pass_unheard(original_of(*entered).number);
-  const size_t first_passed = ready_.size();
   bool same = tie.kind == TieKind::kSame;
   const Original& chosen = original_of(*tie.entered.front());
   if (chosen.of_reference && (!tie.guess || sure_offsets_.empty())) note_sure_tie(frame, chosen);
@@ -363,6 +400,7 @@ bool Reconciler::take_tied(Dissected& frame, Interior::Tie& tie) {
     Likeness around = fit(frame, given, same);
     if (around != Likeness::kSame || (same && (place_.allowed & kNat) != 0))
       tie_tunnel(frame, *entered, around, same);
+    same &= around != Likeness::kChanged;  // The next link is held to what has left.
     if (is_odd_around(frame, given)) around = std::max(around, Likeness::kDoubtful);
     Original::Cover seen{.altered = entered->altered || around == Likeness::kChanged,
                          .doubtful = entered->doubtful || frame.snapped || around == Likeness::kDoubtful};
@@ -411,11 +449,30 @@ bool Reconciler::take_tied(Dissected& frame, Interior::Tie& tie) {
                      .point = place_.point,
                      .of_reference = first.of_reference};
   for (const auto& [original, seen] : left) originals_.succeed(*original, place_.point);
-  for (size_t passed = first_passed; passed < ready_.size(); ++passed) {
-    if (passed != first_taken) successor.merged.push_back(ready_[passed]->digested);
-  }
+  for (size_t passed = first_taken + 1; passed < ready_.size(); ++passed)
+    successor.merged.push_back(ready_[passed]->digested);
+  if (tie.unfinished.empty()) successor.members = members_of(successor, left);
   originals_.add(std::move(successor));
   return true;
+}
+
+std::vector<Original::Member> Reconciler::members_of(const Original& successor, std::span<const Left> left) {
+  if (successor.merged.empty()) return {};
+  std::vector<Original::Member> members;
+  for (const auto& [original, seen] : left) {
+    members.insert(members.end(), original->members.begin(), original->members.end());
+    if (original->members.empty())
+      members.push_back({{}, tcp_size_of(original->packet), original->of_reference});
+  }
+  if (members.size() != 1 + successor.merged.size()) return {};
+  uint32_t total = 0;
+  for (size_t nth = 0; nth < members.size(); ++nth) {
+    if (members[nth].size == 0) return {};
+    total += members[nth].size;
+    members[nth].identity = nth == 0 ? successor.packet.identity : successor.merged[nth - 1];
+  }
+  if (total != tcp_size_of(successor.packet)) return {};
+  return members;
 }
 
 // On the packet that was last passed on.
@@ -425,8 +482,7 @@ void Reconciler::note_unfinished(const Interior::Tie& tie) {
     const std::vector<Original::Part>& parts = original_of(*entered).parts;
     if (parts.empty()) passed->unfinished.push_back(original_of(*entered).packet.identity.digest);
     for (const Original::Part& part : parts) {
-      if (part.of != nullptr && part.of->awaited_at(place_.point))
-        passed->unfinished.push_back(part.of->packet.identity.digest);
+      if (part.of->awaited_at(place_.point)) passed->unfinished.push_back(part.of->packet.identity.digest);
     }
   }
 }

@@ -41,13 +41,13 @@ bool same_ip_header(const Parsed& a, const Parsed& b) {
 }
 
 // An offload gives segment n of a frame that frame's id plus n, or the same id.
-bool fits_as_segment(const Parsed& a, const Parsed& b, int32_t a_after_b) {
+bool fits_as_segment(const Parsed& a, const Parsed& b, int32_t a_after_b, uint16_t more_steps = 0) {
   if (!same_ip_header(a, b) || a.transport != b.transport || a.payload != b.payload ||
       !same_bytes(a, b, a.transport, a.transport + 4))
     return false;
   if (a.connection.family == 6)
     return a.body[6] == b.body[6] && same_bytes(a, b, packet::kIpv6Size, a.transport);
-  const uint16_t steps = load_be16(&a.body[4]) - load_be16(&b.body[4]);
+  const uint16_t steps = load_be16(&a.body[4]) - load_be16(&b.body[4]) + more_steps;
   return same_bytes(a, b, 6, 8) && (a_after_b < 0 || steps == 0 || (a_after_b > 0 && a_after_b % steps == 0));
 }
 
@@ -139,7 +139,11 @@ bool Recut::Stretch::fits_segment(const Stretch& whole) const {
   Parsed theirs = *whole.packet;
   if (packet->cut || theirs.cut) theirs.payload = packet->payload;  // Their options may be snapped.
   const size_t tcp = packet->transport;
-  if (!fits_as_segment(*packet, theirs, starts_after) || !same_bytes(*packet, theirs, tcp + 8, tcp + 13) ||
+  const std::optional<Dissected::Origin>& origin = whole.frame->origin;
+  const bool fits =
+      fits_as_segment(*packet, theirs, starts_after) ||
+      (origin && fits_as_segment(*packet, theirs, starts_after + origin->from, origin->id_steps));
+  if (!fits || !same_bytes(*packet, theirs, tcp + 8, tcp + 13) ||
       !same_bytes(*packet, theirs, tcp + 14, tcp + 16) ||
       !same_bytes(*packet, theirs, tcp + 18, stated_size(*packet) - size))
     return false;
@@ -267,14 +271,16 @@ std::vector<Piece> Recut::tile(const Stretch& frame, const Whereabouts& where) c
   if (std::ranges::any_of(pieces, left_over) &&
       (std::ranges::all_of(pieces, left_over) || std::ranges::any_of(pieces, &Piece::altered)))
     return {};
+  if (pieces.size() == 1 && pieces[0].original->may_be_divided()) return pieces;
   // One whole packet that differs is no recutting, and keeps its own digest.
   const bool one_for_one = pieces.size() == 1 && pieces[0].to - pieces[0].from == pieces[0].size;
-  const bool lacked_length = one_for_one && (length_field(*frame.packet) == 0 ||
-                                             length_field(pieces[0].original->packet.inner) == 0);
-  if (one_for_one && (pieces[0].altered || !lacked_length)) return {};
-  // Nor is a segment that differs, unless others have come before it.
-  if (pieces.size() == 1 && pieces[0].altered && frame.space == Space::kSegments &&
-      cover_of(*pieces[0].original) == nullptr)
+  const bool is_inexact =
+      one_for_one && (length_field(*frame.packet) == 0 || pieces[0].original->packet.origin ||
+                      length_field(pieces[0].original->packet.inner) == 0);
+  if (one_for_one && (pieces[0].altered || !is_inexact)) return {};
+  // Nor is a segment that differs throughout, unless it joins whole ones or others have come before it.
+  if (std::ranges::all_of(pieces, &Piece::altered) && (pieces.size() == 1 || pieces[0].from != 0) &&
+      frame.space == Space::kSegments && cover_of(*pieces[0].original) == nullptr)
     return {};
   return pieces;
 }

@@ -17,6 +17,8 @@ struct Piece {
   uint16_t id_misfit = 0;  // Least where the IPv4 ids are as an offload counts them up.
   bool altered = false;
   bool doubtful = false;
+
+  bool is_strange() const { return original == nullptr || altered; }
 };
 
 class Recut {

@@ -188,12 +188,20 @@ boost::unordered_flat_map<uint64_t, Likeness> Survey::compare_mirrors(const Surv
     if (theirs == other.mirrored_.end()) continue;
     const uint64_t both =
         std::ranges::count_if(ours, [&](uint64_t each) { return theirs->second.contains(each); });
-    const bool are_sessions = !shares(ours, theirs->second) && 2 * in_mirrors_ > frames;
+    const bool are_sessions = !shares(ours, theirs->second) && is_mirrored();
     meanings[ends] = nearly_all(both, std::min(ours.size(), theirs->second.size())) ? Likeness::kChanged
                      : are_sessions                                                 ? Likeness::kSame
                                                                                     : Likeness::kDoubtful;
   }
   return meanings;
+}
+
+const packet::Parsed* Survey::carrier_of(const Dissected& frame) const {
+  const packet::Parsed* tunnel = frame.tunnels.empty() ? nullptr : &frame.outer;
+  const size_t own = is_mirrored() ? 1 : 0;
+  if (own >= frame.mirrors.size()) return tunnel;
+  const packet::Parsed& mirror = frame.mirrors[own].packet;
+  return tunnel != nullptr && tunnel->body.data() < mirror.body.data() ? tunnel : &mirror;
 }
 
 bool Survey::adds_trailers(const Survey& next) const {

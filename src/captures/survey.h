@@ -57,6 +57,10 @@ class Survey {
   // They are the traffic's own if nearly all are the same, and two sessions' if few are and all is mirrored.
   boost::unordered_flat_map<uint64_t, Likeness> compare_mirrors(const Survey& other) const;
 
+  // The packet in which the frame's innermost one crossed the chain, or null if that was in none. If most of
+  // the capture is mirrored, the first mirror is the capture's own.
+  const packet::Parsed* carrier_of(const Dissected& frame) const;
+
   // Whether nearly every frame has a trailer, and `next`, at the other end of a link, does not have the same.
   bool adds_trailers(const Survey& next) const;
   bool has_usual_trailer(const Dissected& frame) const;
@@ -117,6 +121,7 @@ class Survey {
   static Result<Survey> read(const CaptureInput& input, const packet::Digester& digester);
   void note(const packet::CapturedFrame& captured, const Dissected& frame);
   static bool shares(const Hashes& ours, const Hashes& theirs);
+  bool is_mirrored() const { return 2 * in_mirrors_ > frames; }
   void note_segment(const Dissected& frame);
   bool has_datagrams_beyond(const Survey& other) const;
 

@@ -159,9 +159,10 @@ void add_add(CLI::App& command) {
   command.add_option("--may-send", flags->may_send, "A function that may send packets of its own")
       ->allow_extra_args(false);
   command
-      .add_option("--allow", flags->allow,
-                  "NAME=WHAT[,WHAT]: a function may do nat, normalize, reject, link_talk, trailer or flush; "
-                  "with a selector, as in \"send tcp port 443\", also drop or send")
+      .add_option(
+          "--allow", flags->allow,
+          "NAME=WHAT[,WHAT]: a function may do nat, normalize, reject, link_talk, trailer, retag or flush; "
+          "with a selector, as in \"send tcp port 443\", also drop or send")
       ->allow_extra_args(false);
   command.add_option("--routed", flags->routed, "A function that packets reach through a router")
       ->allow_extra_args(false);
@@ -306,7 +307,7 @@ void add_insert_function(CLI::App& command) {
   command.add_flag_callback(
       "--routed", [function] { function->set_routed(true); }, "Packets reach it through a router");
   add_list_option(command, "--allow", function->mutable_allow(),
-                  "WHAT[,WHAT]: it may do nat, normalize, reject, link_talk, trailer or flush; with a "
+                  "WHAT[,WHAT]: it may do nat, normalize, reject, link_talk, trailer, retag or flush; with a "
                   "selector also drop or send")
       ->delimiter(',');
   on_operator_run(command, [=](OperatorClient& client) {

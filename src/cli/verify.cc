@@ -189,7 +189,7 @@ void add_verify(CLI::App& app) {
   add_list("--may-drop", options->may_drop, "NAME", "A function whose drops are policy");
   add_list("--may-send", options->may_send, "NAME", "A function whose own packets are policy");
   add_list("--allow", options->allow, "NAME=WHAT[,WHAT]",
-           "What a function may do: nat, normalize, reject, link_talk, trailer or flush");
+           "What a function may do: nat, normalize, reject, link_talk, trailer, retag or flush");
   add_list("--receiver", options->receivers, "MAC",
            "A next hop to which a link may send packets, if it has several");
   command.add_flag("--json", options->json, "One JSON object a line");

@@ -133,7 +133,8 @@ void describe_rights(const pb::Function& before, const pb::Function& after,
                                                                {kReject, "reject"},
                                                                {kLinkTalk, "send link talk"},
                                                                {kTrailer, "add trailers"},
-                                                               {kFlush, "flush translations"}});
+                                                               {kFlush, "flush translations"},
+                                                               {kRetag, "change VLAN tags"}});
   const auto rights_of = [](const pb::Function& function) {
     return permissions_of(function) | (function.may_drop() ? kDrop : 0) | (function.may_send() ? kSend : 0);
   };

@@ -18,7 +18,9 @@ KeptVlans::Place KeptVlans::Place::of(Bytes frame, const Parsed& outermost) {
   return place;
 }
 
-bool KeptVlans::admit(std::span<const Place> entries, const Place& left, uint64_t connection, Nanos time) {
+bool KeptVlans::admit(std::span<const Place> entries, const Place& left, uint64_t connection, bool may_retag,
+                      Nanos time) {
+  if (!may_retag) return std::ranges::count(entries, left.vlans, &Place::vlans) != 0;
   const auto keys_of = [&](const Place& entry) {
     const auto vlans = std::bit_cast<uint32_t>(entry.vlans);
     boost::container::static_vector<uint64_t, 2> keys{combined(vlans, connection)};

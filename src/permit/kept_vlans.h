@@ -5,8 +5,9 @@
 
 namespace cw::packet {
 
-// The VLANs into which a function has been sending frames, which is how it must go on. A router may choose
-// one for each connection. A bridge keeps the link addresses, and may choose one for each pair of those.
+// A frame leaves a function in the VLANs in which it entered. With `retag` the function may choose others,
+// and must go on as it began. A router may choose for each connection. A bridge keeps the link addresses, and
+// may choose for each pair of those.
 //
 // A route may change, so a frame that breaks this is in doubt, and no finding.
 class KeptVlans {
@@ -23,7 +24,8 @@ class KeptVlans {
   };
 
   // Whether a frame that entered at one of these may leave so, in this connection. Only a sole one teaches.
-  bool admit(std::span<const Place> entries, const Place& left, uint64_t connection, Nanos time);
+  bool admit(std::span<const Place> entries, const Place& left, uint64_t connection, bool may_retag,
+             Nanos time);
 
  private:
   struct Choice {

@@ -11,7 +11,8 @@ void VlanWatch::enter(Bytes frame, Digest digest, Nanos time) {
     copies.entries.push_back(entry);
 }
 
-bool VlanWatch::admit(Bytes frame, Tag connection, Digest entered, bool is_piece, Nanos time) {
+bool VlanWatch::admit(Bytes frame, Tag connection, bool may_retag, Digest entered, bool is_piece,
+                      Nanos time) {
   const KeptVlans::Place left = KeptVlans::Place::of(frame, packet::parse(frame));
   const Copies* known = inside_.find(entered);
   Copies copies = known != nullptr ? *known : Copies();
@@ -25,7 +26,7 @@ bool VlanWatch::admit(Bytes frame, Tag connection, Digest entered, bool is_piece
     return false;
   // A broadcast may be the same on every VLAN of a trunk.
   return entries.empty() || entries.size() == kMostEntries ||
-         kept_.admit({entries.data(), entries.size()}, left, connection, time);
+         kept_.admit({entries.data(), entries.size()}, left, connection, may_retag, time);
 }
 
 }  // namespace cw::tap

@@ -23,7 +23,7 @@ class VlanWatch {
   }
   void enter(Bytes frame, Digest digest, Nanos time);
   // Whether the frame may leave in its VLANs. It holds all or the rest of the one that `entered`, or a piece.
-  bool admit(Bytes frame, Tag connection, Digest entered, bool is_piece, Nanos time);
+  bool admit(Bytes frame, Tag connection, bool may_retag, Digest entered, bool is_piece, Nanos time);
 
  private:
   using KeptVlans = packet::KeptVlans;

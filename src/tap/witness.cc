@@ -68,12 +68,14 @@ bool Witness::watches_vlans(Bytes frame, Nanos time) {
   return known_.vlans != nullptr;
 }
 
-bool Witness::keeps_vlans(Bytes frame, Tag tag, const Tied& tied, Nanos time) {
+bool Witness::keeps_vlans(Bytes frame, Tag tag, bool may_retag, const Tied& tied, Nanos time) {
   if (!known_.vlans) return true;
   bool keeps = true;
-  for (const Digest entered : tied.entered) keeps &= known_.vlans->admit(frame, tag, entered, false, time);
+  for (const Digest entered : tied.entered)
+    keeps &= known_.vlans->admit(frame, tag, may_retag, entered, false, time);
   for (const Edit& edit : tied.edits)
-    keeps &= edit.kind != TieKind::kPiece || known_.vlans->admit(frame, tag, edit.rest.digest, true, time);
+    keeps &= edit.kind != TieKind::kPiece ||
+             known_.vlans->admit(frame, tag, may_retag, edit.rest.digest, true, time);
   return keeps;
 }
 
@@ -127,7 +129,7 @@ void Witness::leave_with_care(Bytes frame, const packet::Digested& packet, Nanos
   }
   for (const Digest digest : tied.entered) tick_off(digest, time);
   for (const Edit& edit : tied.edits) out_.tie(edit);
-  if (!keeps_vlans(frame, packet.tag, tied, time) || tied.untied > 0)
+  if (!keeps_vlans(frame, packet.tag, (allowed & kRetag) != 0, tied, time) || tied.untied > 0)
     logs_.lapses().add({Lapse::Kind::kUnchecked, Side::kOut, time, time, tied.untied, settings_.chain});
 }
 

@@ -39,7 +39,8 @@ class Witness {
     bool has_passed = false;  // Some frame has left the function.
     std::unique_ptr<RecentExtras> extras;
     // What entered while the function had one of these may leave with its use until then.
-    std::array<std::pair<Permissions, Nanos>, 2> holds_until{{{kTrailer, kLongAgo}, {kLinkTalk, kLongAgo}}};
+    std::array<std::pair<Permissions, Nanos>, 3> holds_until{
+        {{kTrailer, kLongAgo}, {kLinkTalk, kLongAgo}, {kRetag, kLongAgo}}};
     uint64_t unlogged = 0;  // As many as the ties have been told of.
     Nanos suspected_until = kLongAgo;
   };
@@ -82,7 +83,7 @@ class Witness {
   }
   RecentExtras& extras();
   bool watches_vlans(Bytes frame, Nanos time);
-  bool keeps_vlans(Bytes frame, Tag tag, const Tied& tied, Nanos time);
+  bool keeps_vlans(Bytes frame, Tag tag, bool may_retag, const Tied& tied, Nanos time);
 
   void leave_with_care(Bytes frame, const packet::Digested& packet, Nanos time);
   void tell_ties_of_lapses();

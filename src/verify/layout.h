@@ -21,7 +21,7 @@ class Layout {
     for (const Leg& leg : legs_of(chain)) {
       const pb::Function& function = chain.functions(leg.function);
       functions_.push_back({leg, function.name(), (permissions_of(function) & kNat) != 0, function.mirror()});
-      keeps_marks_ &= permissions_of(function) == 0 && !leg.may_send;
+      keeps_marks_ &= (permissions_of(function) & ~kRetag) == 0 && !leg.may_send;
     }
     for (const auto& [id, tap, has_siblings, faces] : recover::sources_of(chain))
       sources_.push_back({id, tap->name(), has_siblings, faces});

@@ -21,14 +21,45 @@ Change carried(uint8_t proto, uint16_t port, const std::string& header, size_t l
   });
 }
 
+// Each frame in ERSPAN, with its place in the trace for a sequence number, and one more from `skip_at` on.
+Change mirrored(uint16_t session, size_t skip_at = SIZE_MAX) {
+  return [=](Trace trace) {
+    for (size_t i = 0; i < trace.size(); ++i) {
+      const std::string head =
+          fmt::format("100088be{:08x}1000{:04x}00000000", i + (i >= skip_at ? 1 : 0), session);
+      trace[i] = carried(47, 0, head)({trace[i]})[0];
+    }
+    return trace;
+  };
+}
+
+// The call's traffic, in which one frame in so many is of another kind. kVictim is among those.
+Trace with_others(size_t one_in, const std::function<Frame(size_t)>& other) {
+  Trace trace = call_traffic();
+  for (size_t i = kVictim % one_in; i < trace.size(); i += one_in)
+    trace[i].bytes = lab::with_ip_id(other(i), i);
+  return trace;
+}
+
+Frame own_erspan(size_t number) { return lab::wrap(made_up(0, number).bytes, lab::Wrapping::kErspan); }
+
+Change setting(size_t at) {
+  return each([=](const Frame& frame) {
+    return lab::rewritten(frame, [&](Frame& bytes) { bytes[kIpAt + at] = 1; });
+  });
+}
+
+auto is_not_vouched_for() { return testing::AnyOf("tampered", "unknown"); }
+
 class Around : public Captured {
  protected:
   Verified through(const Trace& in, const Trace& out) const { return verify(out, {{"box", in, out}}); }
 };
 
-TEST_F(Around, H804_AFunctionKeepsEachConnectionInOneVlan) {
+TEST_F(Around, H804_N2710_AFunctionKeepsEachConnectionInOneVlan) {
   const Trace sent = tag(header(12, 0, "8100001e")(call_traffic()));
-  for (const Change& move : {header(12, 4, "81000028"), header(12, 4, "")}) {
+  verify_options_.allow = {"box=retag"};
+  for (const Change& move : {header(12, 4, "81000028"), header(12, 4, ""), header(12, 2, "88a8")}) {
     EXPECT_EQ(through(sent, with_one(sent, move)).of(sent[kVictim].block), "unknown");
     EXPECT_EQ(through(sent, move(sent)).exit_code, 0);
   }
@@ -52,11 +83,6 @@ TEST_F(Around, N1051_AFunctionsOwnTrailerNeedsThePermission) {
 
 TEST_F(Around, H832_TheHeadersOfATenantsOwnMirrorAreCovered) {
   const Trace sent = tag(wrapped(lab::Wrapping::kErspan)(call_traffic()));
-  const auto setting = [](size_t at) {
-    return each([=](const Frame& frame) {
-      return lab::rewritten(frame, [&](Frame& bytes) { bytes[kIpAt + at] = 1; });
-    });
-  };
   constexpr size_t kSession = 31;
   for (const Change& deed : {setting(5), setting(8), setting(kSession), header(kIpAt + 10, 2, "7a7a")})
     EXPECT_THAT(through(sent, with_one(sent, deed)).findings(), ElementsAre(Pair("modify at box", 1)));
@@ -106,8 +132,8 @@ TEST_F(Around, H815_H816_ArpIsPutDownToWhoeverMadeIt) {
   EXPECT_THAT(through(sent, out).findings(), ElementsAre(Pair("inject at box", 1)));
   verify_options_.allow = {"box=link_talk"};
   EXPECT_EQ(through(sent, out).exit_code, 0);
-  EXPECT_THAT(through(out, out).findings(), ElementsAre(Pair("inject at tagger>box", 1)));
   verify_options_.allow = {};
+  EXPECT_THAT(through(out, out).findings(), ElementsAre(Pair("inject at tagger>box", 1)));
   verify_options_.may_send = {"box"};
   EXPECT_EQ(through(sent, out).exit_code, 0);
 }
@@ -160,6 +186,114 @@ TEST_F(Around, N772_ASecondNextHopMustBeNamed) {
       verify_options_.entry = entry;
     }
   }
+}
+
+TEST_F(Around, N2703_WithoutRetagNoFrameMayLeaveItsVlan) {
+  const Trace sent = tag(header(12, 0, "8100001e")(call_traffic()));
+  Trace out = header(12, 4, "81000028")(sent);
+  EXPECT_THAT(through(sent, out).blocks(Outcome::kClean), IsEmpty());
+  std::copy(sent.begin() + 200, sent.end(), out.begin() + 200);
+  const Verified verified = through(sent, out);
+  for (size_t i = 0; i < 200; ++i) EXPECT_EQ(verified.of(sent[i].block), "unknown");
+  EXPECT_EQ(verified.of(sent[500].block), "clean");
+}
+
+TEST_F(Around, N2702_ABridgeBehindARouterKeepsAPairOfAddressesInOneVlan) {
+  const Trace sent =
+      tag(header(12, 0, "8100001e")(with_others(100, [](size_t i) { return made_up(0, i).bytes; })));
+  const Trace in = then(header(0, 12, "02005e10001202005e100011"), each([](const Frame& frame) {
+                          return lab::rewritten(frame, [](Frame& bytes) { --bytes[kIpAt + 4 + 8]; });
+                        }))(sent);
+  Trace out = in;
+  for (size_t i = kVictim % 100; i < out.size(); i += 100) out[i].bytes[15] = 40;
+  EXPECT_EQ(through(in, out).of(sent[kVictim].block), "unknown");
+  verify_options_.allow = {"box=retag"};
+  EXPECT_EQ(through(in, out).of(sent[kVictim].block), "unknown");
+  EXPECT_EQ(through(in, in).exit_code, 0);
+}
+
+TEST_F(Around, N2705_ArpOnBothSidesOfAFunctionThatMayTalkIsInDoubt) {
+  const Trace sent = tag(call_traffic());
+  Trace heard = sent;
+  heard.insert(heard.begin() + kVictim, {sent[kVictim].time, arp()});
+  for (const bool may_send : {false, true}) {
+    verify_options_.allow.assign(may_send ? 0 : 1, "box=link_talk");
+    verify_options_.may_send.assign(may_send ? 1 : 0, "box");
+    for (const Verified& verified :
+         {through(heard, heard),
+          verify(heard, {{"first", heard, heard}, {"box", heard, heard}, {"last", heard, heard}})}) {
+      EXPECT_THAT(verified.findings(), IsEmpty());
+      EXPECT_EQ(verified.exit_code, 3) << may_send;
+      EXPECT_EQ(verified.of(sent[0].block), "clean");
+    }
+  }
+}
+
+TEST_F(Around, N2707_ANatMayTranslateErspanAndATunnelThatHoldsArp) {
+  const std::function in_vxlan = [](size_t i) {
+    return lab::wrap(splice(arp(), 41, 1, {static_cast<uint8_t>(i % 3)}), lab::Wrapping::kVxlan);
+  };
+  for (const auto& other : {std::function(own_erspan), in_vxlan}) {
+    const Trace sent = tag(with_others(100, other));
+    const Trace out = each(lab::masqueraded)(sent);
+    verify_options_.allow = {"box=nat"};
+    EXPECT_EQ(through(sent, out).exit_code, 0);
+    for (const size_t harmed : {8, 19, 33}) {
+      const Verified verified = through(sent, with_one(out, setting(harmed)));
+      EXPECT_THAT(verified.of(sent[kVictim].block), is_not_vouched_for()) << harmed;
+      EXPECT_THAT(verified.findings(), testing::Each(Pair("modify at box", 1))) << harmed;
+      EXPECT_THAT(verify(with_one(out, setting(harmed)), {{"box", sent, out}}).of(sent[kVictim].block),
+                  is_not_vouched_for())
+          << harmed;
+    }
+  }
+}
+
+TEST_F(Around, N2700_ANatMayNotRedirectOnePacketOfATunnel) {
+  Trace input = carried(47, 0, "00000800", kIpAt)(bulk(v4(packet::kUdp), 30)());
+  for (size_t i = 0; i < input.size(); ++i) input[i].bytes = lab::with_ip_id(input[i].bytes, i + 1);
+  const Trace sent = tag(input);
+  verify_options_.allow = {"box=nat"};
+  const Verified verified = through(sent, with_one(sent, setting(19)));
+  EXPECT_EQ(verified.of(sent[kVictim].block), "tampered");
+  EXPECT_THAT(verified.findings(), ElementsAre(Pair("modify at box", 1)));
+}
+
+TEST_F(Around, N2708_ALoneErspanPacketThatIsKilledIsNotVouchedFor) {
+  const Trace sent = tag(with_others(10'000, own_erspan));
+  EXPECT_THAT(through(sent, with_one(sent, then(setting(8), setting(5)))).of(sent[kVictim].block),
+              is_not_vouched_for());
+}
+
+TEST_F(Around, N2706_TwoSessionsOfAMirrorAreNoFinding) {
+  for (const auto& [traffic, session] :
+       {std::pair(with_others(3, own_erspan), mirrored(9)), {call_traffic(), mirrored(7, 450)}}) {
+    const Verified verified = verify(then(header(0, kIpAt + 36, ""), session)(tag(mirrored(7)(traffic))));
+    EXPECT_EQ(verified.error, "");
+    EXPECT_THAT(verified.findings(), IsEmpty());
+  }
+}
+
+TEST_F(Around, N2701_AProtocolThatIsRejectedIsNoWrapping) {
+  const Trace sent =
+      tag(with_others(3, [](size_t i) { return lab::build_frame({v4(50), numbered_bytes(80 * i, 80)}); }));
+  Trace out = sent;
+  for (size_t i = kVictim % 3; i < out.size(); i += 3)
+    out[i].bytes = lab::icmp_error(out[i].bytes, "203.0.113.5");
+  verify_options_.may_drop = {"box"};
+  verify_options_.allow = {"box=reject"};
+  EXPECT_EQ(through(sent, out).exit_code, 0);
+}
+
+TEST_F(Around, N2709_ANamedReceiverLetsNoStrangerPass) {
+  Trace input = bulk(v4(packet::kUdp), 40)();
+  for (size_t i = 0; i < input.size(); ++i)
+    input[i].bytes = lab::rewritten(input[i].bytes, [&](Frame& bytes) { bytes[kIpAt + 19] = 1 + i % 20; });
+  const Trace sent = tag(input);
+  Trace exit = then(header(0, 12, "02005e10001202005e100011"), each(routed))(sent);
+  for (size_t i = 0; i < exit.size(); i += 20) exit[i].bytes[5] = 0xee;
+  verify_options_.receivers = {"02:00:5e:10:00:12"};
+  EXPECT_EQ(verify(exit).of(sent[400].block), "unknown");
 }
 
 }  // namespace

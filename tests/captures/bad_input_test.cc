@@ -3,7 +3,9 @@
 #include <zlib.h>
 
 #include <fstream>
+#include <ranges>
 
+#include "cli/manifest_file.h"
 #include "os/files.h"
 #include "os/key_file.h"
 #include "tests/captures/fixture.h"
@@ -113,6 +115,30 @@ TEST_F(BadInput, ManifestOfAnotherCaptureWithoutEntry) {
   EXPECT_THAT(verified.blocks(Outcome::kClean), IsEmpty());
   EXPECT_THAT(verified.findings(), IsEmpty());
   EXPECT_GE(verified.exit_code, 2);
+}
+
+TEST_F(BadInput, H1004_AManifestWhoseLastRunsAreYearsLaterIsRefusedAtOnce) {
+  const Key key = Key().derive("test");
+  Result<cli::ManifestReader> reader = cli::ManifestReader::open({path("manifest"), path("manifest")}, key);
+  std::vector<verify::ManifestRun> runs;
+  while (std::optional<verify::ManifestRun> next = *reader->next()) runs.push_back(std::move(*next));
+  constexpr Nanos kYears = kSecond * 20 * 365 * 86400;
+  for (auto& [run, envelopes] : runs | std::views::reverse) {
+    run.first += kYears;
+    run.last += kYears;
+    if (run.count != 0) break;
+  }
+  Result<io::DraftFile> file = io::DraftFile::create(path("manifest"));
+  Result<cli::ManifestWriter> writer = cli::ManifestWriter::create(*file, reader->header(), key);
+  for (const auto& [run, envelopes] : runs) writer->write(run, envelopes);
+  ASSERT_TRUE(writer->finish() && file->publish());
+  tagged_.erase(tagged_.begin() + 110);
+  for (const std::string& entry : {path("tagged"), std::string()}) {
+    verify_options_.entry = entry;
+    alarm(20);
+    EXPECT_THAT(verify(tagged_).error, HasSubstr("no tagger could have written"));
+    alarm(0);
+  }
 }
 
 TEST_F(BadInput, ManifestCutShort) {

@@ -78,6 +78,7 @@ TEST_P(MixedArtefacts, NoDeedNoFindingAndOneDeedIsNeverVouchedFor) {
   };
   const bool may_drop = has_function && random.chance(0.5);
   if (may_drop) verify_options_.may_drop = {"firewall"};
+  if (story.find("vlan", story.find("in:")) != std::string::npos) verify_options_.allow = {"firewall=retag"};
   SCOPED_TRACE(story + (may_drop ? "; may drop" : ""));
 
   const Verified honest = verify_with(sent, 0);

@@ -310,7 +310,7 @@ class Diagnosis {
     for (const Finding& finding : findings) named[finding.where] |= finding.explained_by;
     std::map<std::pair<std::string, Kind>, Finding> sums;
     for (const Finding& finding : findings) {
-      const Permissions lacked = named[finding.where];
+      const uint8_t lacked = named[finding.where];
       if (lacked != 0 && finding.explained_by == 0) continue;
       const Finding first{.kind = finding.kind, .where = finding.where, .explained_by = lacked};
       sums.try_emplace({finding.where, lacked != 0 ? Kind() : finding.kind}, first).first->second.packets +=

@@ -313,7 +313,7 @@ void Recovery::excuse_unheard_of(const Source& source, Bounds bounds) {
   if (run.summary.count == 0) return;
   uint64_t refused = 0;
   uint64_t talk = 0;
-  Permissions used = 0;
+  Permissions used = kRetag;  // No tie tells of that.
   for (size_t tie = 0; tie < run.summary.ties.size(); ++tie) {
     const tap::Edit edit = run.summary.ties.edit(tie);
     refused += edit.kind == kRefused && (gained.permissions & kTrailer) != 0 ? 1 : 0;

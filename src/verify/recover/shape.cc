@@ -13,7 +13,7 @@ decide::Rules rules_of(const Leg& leg, const pb::Function& function) {
   const Permissions allowed = permissions_of(function);
   return {.may_drop = leg.may_drop,
           .may_send = leg.may_send,
-          .may_answer = allowed != 0,
+          .may_answer = (allowed & ~kRetag) != 0,
           .rewrites = (allowed & kRewrites) != 0,
           .recuts = (allowed & kNormalize) != 0,
           .keeps_addresses = (allowed & kNat) == 0,

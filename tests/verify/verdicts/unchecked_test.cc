@@ -62,7 +62,7 @@ TEST(Unchecked, H804_AFrameThatLeavesItsConnectionsVlanIsNotVouchedFor) {
        {std::array<uint8_t, 3>{30, 30, 40}, {30, 30, 0}, {0, 0, 40}, {30, 40, 30}}) {
     for (const bool is_routed : {false, true}) {
       SCOPED_TRACE(fmt::format("{} to {} and {}, routed {}", enters, usual, odd, is_routed));
-      PlayedChain chain;
+      PlayedChain chain(1, {"retag"});
       const Nanos sent = chain.tap(0).steady_wall() + 1400 * kMillisecond;
       play(chain, in_vlans(enters, enters), in_vlans(usual, odd, is_routed));
       EXPECT_EQ(chain.block_of(20000, sent).reason, Reason::kUncheckedChange);
@@ -71,17 +71,23 @@ TEST(Unchecked, H804_AFrameThatLeavesItsConnectionsVlanIsNotVouchedFor) {
 }
 
 TEST(Unchecked, H804_NorIsOneThatANatMoves) {
-  PlayedChain chain(1, {"nat"});
+  PlayedChain chain(1, {"nat", "retag"});
   const Change leaves = [](const Frame& frame, uint32_t nth) {
     return in_vlans(30, 40)(masqueraded(frame), nth);
   };
   EXPECT_EQ(play(chain, in_vlans(30, 30), leaves), std::set{Reason::kUncheckedChange});
 }
 
-TEST(Unchecked, AFunctionMayMoveAWholeVlan) {
+TEST(Unchecked, N2703_OnlyAFunctionWithRetagMayMoveAWholeVlan) {
   for (const auto [enters, leaves] : {std::array<uint8_t, 2>{30, 30}, {30, 40}, {30, 0}, {0, 40}}) {
-    PlayedChain chain;
-    EXPECT_THAT(play(chain, in_vlans(enters, enters), in_vlans(leaves, leaves)), IsEmpty());
+    PlayedChain allowed(1, {"retag"});
+    EXPECT_THAT(play(allowed, in_vlans(enters, enters), in_vlans(leaves, leaves)), IsEmpty());
+    PlayedChain keeps;
+    EXPECT_THAT(play(keeps, in_vlans(enters, enters), in_vlans(enters, enters)), IsEmpty());
+    PlayedChain moves;
+    play(moves, in_vlans(enters, enters), in_vlans(leaves, leaves));
+    for (const Verdict& verdict : moves.saved().verdicts)
+      EXPECT_EQ(verdict.reason == Reason::kUncheckedChange && !verdict.intact, enters != leaves);
   }
 }
 
