@@ -152,6 +152,7 @@ void Gates::look_for_room(bool may_have_changed) {
   shared(state_->room.packets) = room.packets;
   shared(state_->room.frames) = room.frames;
   shared(state_->room.bytes) = room.bytes;
+  shared(state_->room.has_ring) = room.has_ring;
   shared(state_->room.overhead) = room.overhead;
 }
 

@@ -26,6 +26,7 @@ struct Capacity {
   uint64_t packets = UINT64_MAX;
   uint64_t frames = UINT64_MAX;
   uint64_t bytes = UINT64_MAX;
+  bool is_ring = false;
 };
 
 // How a shaper counts a packet's length.
@@ -66,8 +67,10 @@ Capacity of_link(Bytes link) {
   const Features features = features_of(text_in(link, IFLA_IFNAME));
   if (std::ranges::count(features.on, "rx-gro") > 0 ||
       std::ranges::count(features.on, "tx-tcp-segmentation") == 0 ||
-      number_in<uint8_t>(value_in(link, IFLA_XDP), IFLA_XDP_ATTACHED) == XDP_ATTACHED_DRV)
+      number_in<uint8_t>(value_in(link, IFLA_XDP), IFLA_XDP_ATTACHED) == XDP_ATTACHED_DRV) {
     capacity.packets = kVethRing;
+    capacity.is_ring = true;
+  }
   return capacity;
 }
 
@@ -112,6 +115,7 @@ HostRoom find_room(Nanos longest_hold) {
       most = std::max(least, takes / 2);
       by = interface;
     };
+    if (capacity.is_ring) room.has_ring = 1;
     lower(room.packets, capacity.packets, kLeast.packets, shortest[0]);
     lower(room.frames, capacity.frames, kLeast.frames, shortest[1]);
     lower(room.bytes, capacity.bytes, kLeast.bytes, shortest[2]);

@@ -298,6 +298,35 @@ TEST_P(SlowCpuGatesTest, N2581_ALateCpuKeepsTheQueueThatAnotherJoins) {
   EXPECT_LT(stolen, 4);
 }
 
+// A veth's ring is emptied by the CPU that first added to it. With no hold, that is always the sender's.
+TEST_P(SlowCpuGatesTest, H414_N2320_NoCpuOverfillsARingThatTheEndOfASpellHasLeftToAnother) {
+  if (CPU_COUNT(&all_cpus) < 2) GTEST_SKIP() << "it needs two CPUs";
+  add_bridge_and_cable();
+  OwnNetwork::run("ethtool -K c tso off tx-udp-segmentation off >/dev/null && ethtool -K d gro on");
+  start({{1, {}}});
+  const int slow = sched_getcpu();
+  move_to(slow);
+  const int other = other_cpu();
+  slow_down(slow);
+  Wire by_slow("d", slow);
+  for (int round = 0; round < 4; ++round) {
+    move_to(slow);
+    watcher->gates()->set_schedule(1, kLong);
+    send_until_one_waits();
+    move_to(other);
+    send_to("192.0.2.9:4789");
+    while (by_slow.next()) {
+    }
+    const Nanos opens = io::monotonic_now() + kLong.plan.hold(1) * kMicrosecond;
+    wait_until([&] { return by_slow.next() || read_at.size() == sent; });
+    for (int train = 0; train < 6; ++train) send(std::vector<ChainId>(60, 1));
+    if (io::monotonic_now() > opens + 40 * kMillisecond) GTEST_SKIP() << "the CPU has stalled, as in N1686";
+    const Nanos limit = io::monotonic_now() + 5 * kSecond;
+    wait_until([&] { return read_at.size() == sent || io::monotonic_now() > limit; });
+    ASSERT_EQ(read_at.size(), sent);
+  }
+}
+
 TEST_P(SlowCpuGatesTest, Open_N1686_AConnectionThatLeavesAStalledCpuStaysInOrder) {
   if (CPU_COUNT(&all_cpus) < 2) GTEST_SKIP() << "it needs two CPUs";
   add_bridge_and_cable();

@@ -17,8 +17,8 @@ class RoomTest : public InOwnNetwork, public testing::WithParamInterface<Host> {
 
 INSTANTIATE_TEST_SUITE_P(
     Hosts, RoomTest,
-    testing::Values(Host{"true", {}, ""}, Host{"ethtool -K a gro on", {.packets = 128}},
-                    Host{"ethtool -K a tso off", {.packets = 128}},
+    testing::Values(Host{"true", {}, ""}, Host{"ethtool -K a gro on", {.packets = 128, .has_ring = 1}},
+                    Host{"ethtool -K a tso off", {.packets = 128, .has_ring = 1}},
                     Host{"tc qdisc add dev a root pfifo limit 20", {.frames = 10}},
                     Host{"tc qdisc add dev a root pfifo limit 0", {.frames = 2}},
                     Host{"tc qdisc add dev a root bfifo limit 9000", {.bytes = 4500}},

@@ -39,6 +39,7 @@ struct Room {
   __u32 packets = 500;  // On the wire.
   __u32 frames = 500;
   __u32 bytes = ~0U;
+  __u32 has_ring = 0;  // Of the kind that is emptied by whichever CPU first adds to it.
   __u32 overhead = 0;  // The bytes that each wire packet counts for beyond its own.
 
   bool operator==(const Room&) const = default;
@@ -138,11 +139,11 @@ struct Queue {
   __u64 spent_at = 0;     // When its bucket will be empty. This mirrors the qdisc's own sum.
   __u64 moved_at = 0;     // When it was taken, or a frame last left it.
   __u64 takes = 0;
-  __u64 empty_at = 0;  // When it was first found overdue with nothing in it.
-  __u64 owed = 0;      // The sum of the seals of the frames that have not come back.
-  __u32 cpu = 0;       // That has its timer.
-  __u32 joiner = 0;    // The last other CPU to add to it.
-  __u32 unused = 0;
+  __u64 empty_at = 0;   // When it was first found overdue with nothing in it.
+  __u64 owed = 0;       // The sum of the seals of the frames that have not come back.
+  __u32 cpu = 0;        // That has its timer.
+  __u32 joiner = 0;     // The last other CPU to add to it.
+  __u32 in_flight = 0;  // The shares that have left it, or come beside those, since it was last cleared.
   __u32 slot = 0;
   __u32 other = 0;   // Unless it is kNoSlot, the queue is for a trunk's frames that are of both.
   __u32 mixed = 0;   // It has frames of chains that are mixing.
@@ -206,7 +207,6 @@ struct HoldState {
   __u32 secret = 0;       // Marks what the programs send to the tagger's devices.
   Room room;
   KernelFields fields;
-  __u32 unused = 0;
 
   __u64 taken[2] = {};   // A bit for each queue that may be taken.
   __u32 needed[2] = {};  // The most that were wanted at once.

@@ -88,32 +88,44 @@ extern "C" __attribute__((noinline)) __u32 share_of(__sk_buff* frame, const Pass
   return later(share(passage->packets, packets), later(share(1, room.frames), share(bytes, room.bytes)));
 }
 
+// What the queues of a frame's chains have. One spell's end opens them together.
 struct Burst {
-  const Passage* passage;
-  __u64 candidates;
-  __u32 shares;
+  __u32 waiting = 0;  // In shares.
+  __u32 in_flight = 0;
+  __u32 elsewhere = kNoQueue;  // One that has frames in flight on another CPU.
 };
 
-static long add_to_burst(__u32 index, Burst* burst) {
-  const __u64 rest = burst->candidates >> index;
-  const Passage& passage = *burst->passage;
-  const Queue* queue = (rest & 1) != 0 ? queue_at(queue_number(passage.sent != 0, index)) : nullptr;
+struct Census {
+  const Passage* passage;
+  __u64 candidates;
+  Burst burst;
+};
+
+static long add_to_burst(__u32 index, Census* census) {
+  const __u64 rest = census->candidates >> index;
+  const Passage& passage = *census->passage;
+  const __u32 number = queue_number(passage.sent != 0, index);
+  const Queue* queue = (rest & 1) != 0 ? queue_at(number) : nullptr;
   if (queue == nullptr) return rest == 0 ? 1 : 0;
   const auto has = [queue](__u32 slot) __attribute__((always_inline)) {
     return slot != kNoSlot && (queue->slot == slot || queue->other == slot);
   };
-  if (has(passage.slot) || has(passage.other) || (passage.mixing & queue->mixed) != 0)
-    burst->shares += current(queue->shares_in) - current(queue->shares_out);
+  if (!has(passage.slot) && !has(passage.other) && (passage.mixing & queue->mixed) == 0) return 0;
+  Burst& burst = census->burst;
+  burst.waiting += current(queue->shares_in) - current(queue->shares_out);
+  if (current(queue->out) == current(queue->cleared)) return 0;
+  burst.in_flight += current(queue->in_flight);
+  if (queue->cpu != this_cpu() && passage.time < queue->taken_until) burst.elsewhere = number;
   return 0;
 }
 
-// The shares in all the queues of the frame's chains, which one spell's end opens together.
-extern "C" __attribute__((noinline)) __u32 burst_of(const Passage* passage) {
+extern "C" __attribute__((noinline)) int find_burst(const Passage* passage, Burst* burst) {
   HoldState* state = hold_state();
-  if (state == nullptr || passage == nullptr) return 0;
-  Burst burst{passage, taken_bits(*state, passage->sent != 0), 0};
-  call(BPF_FUNC_loop, kMaxQueues, add_to_burst, &burst, 0);
-  return burst.shares;
+  if (state == nullptr || passage == nullptr || burst == nullptr) return 0;
+  Census census{passage, taken_bits(*state, passage->sent != 0), {}};
+  call(BPF_FUNC_loop, kMaxQueues, add_to_burst, &census, 0);
+  *burst = census.burst;
+  return 0;
 }
 
 // Its limit must be reached only by its own CPU, which then finds a plug at its head.
@@ -231,6 +243,32 @@ extern "C" __attribute__((noinline)) __u32 follow_other_cpu(__sk_buff* frame, __
   return place.queue;
 }
 
+// No fence is on its way before the queue has opened. Order matters more, so it yields to a CPU that waits.
+static long wait_for_room([[maybe_unused]] __u32 index, Wait* wait) {
+  const Queue& queue = *wait->queue;
+  return !is_after(queue, wait->ticket, current(queue.cleared)) || read_clock() < current(queue.opens) ||
+                 current(wait->state->cpus[current(queue.cpu) % kMaxCpus].waiting) != 0 ||
+                 read_clock() > current(queue.opens) + kLongestWait
+             ? 1
+             : 0;
+}
+
+// Until a CPU is through with what a spell let go, it is the one to empty a ring, and senders on other CPUs
+// run ahead of it. So one on this host waits. Other frames count as a part of that burst, and wait if it has
+// no room.
+extern "C" __attribute__((noinline)) int await_room(__sk_buff* frame, const Burst* burst, __u32 share) {
+  HoldState* state = hold_state();
+  Queue* queue = burst != nullptr ? queue_at(burst->elsewhere) : nullptr;
+  if (state == nullptr || queue == nullptr || state->room.has_ring == 0) return 0;
+  __sync_fetch_and_add(&queue->in_flight, share);
+  if (frame->sk == nullptr && burst->in_flight + share < kWholeRoom) return 0;
+  Wait wait{state, queue, current(queue->out), this_cpu(), 0};
+  set_waiting(*state, wait.cpu, true);
+  call(BPF_FUNC_loop, 1 << 23, wait_for_room, &wait, 0);
+  set_waiting(*state, wait.cpu, false);
+  return 0;
+}
+
 struct Search {
   const Passage* passage;
   __u64 candidates;
@@ -278,7 +316,7 @@ static long try_to_take(__u32 index, Search* search) {
   queue->out = queue->cleared = queue->last_plug = queue->in;
   queue->shares_out = queue->shares_in;
   queue->plugs_out = queue->plugs_in;
-  queue->opens = queue->flushed = queue->mixed = 0;
+  queue->opens = queue->flushed = queue->mixed = queue->in_flight = 0;
   queue->moved_at = passage.time;
   queue->cpu = queue->joiner = this_cpu();
   queue->slot = passage.slot;
@@ -350,7 +388,11 @@ extern "C" __attribute__((noinline)) int has_lost_frames(__sk_buff* frame, __u32
 extern "C" __attribute__((noinline)) __u32 choose_queue(__sk_buff* frame, const Passage* passage,
                                                         __u64 connection) {
   if (passage == nullptr) return kNoQueue;
-  const __u32 burst = burst_of(passage) + share_of(frame, passage);
+  const __u32 share = share_of(frame, passage);
+  Burst found;
+  find_burst(passage, &found);
+  await_room(frame, &found, share);
+  const __u32 burst = found.waiting + share;
   __u32 number = follow_other_cpu(frame, connection, burst);
   if (number != kNoQueue) return number;
   number = follow_this_cpu(passage);

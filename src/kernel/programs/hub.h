@@ -28,7 +28,8 @@ ReturningMap returning CW_SECTION(".maps");
 
 namespace cw::kernel {
 
-// A frame goes through a CPU's backlog once for each virtual device on its way, and a fence this often.
+// A frame goes through a CPU's backlog once for each virtual device on its way, and a fence this often. A
+// ring takes turns with the backlog, so the fence goes once more for each packet that may be in one.
 inline constexpr __u32 kFenceLaps = 8;
 inline constexpr __u64 kLongestFence = 50'000'000;  // A full backlog drops it.
 
@@ -128,13 +129,15 @@ extern "C" __attribute__((noinline)) int count_out(__sk_buff* frame) {
     if (gate->late >= kRunOfFailures) note_harm(queue->slot, Obstacle::kLate, now);
   }
   queue->moved_at = now;
+  __sync_fetch_and_add(&queue->in_flight, label.amount - queue->shares_out);
   queue->shares_out = label.amount;
   queue->out = label.ticket;
   if (label.ticket != current(queue->in)) return 0;
 
   ++state->cpus[this_cpu() % kMaxCpus].releases;
   queue->taken_until = now + kLongestFence;
-  put_label(frame, *state, {Label::kFence, label.queue, label.ticket});
+  const __u32 in_ring = state->room.has_ring != 0 ? queue->in_flight / (kWholeRoom / kMostPackets) : 0;
+  put_label(frame, *state, {Label::kFence, label.queue, label.ticket, kFenceLaps + in_ring});
   send_fence(frame);
   return 0;
 }
@@ -194,12 +197,13 @@ CW_INLINE int pass_fence(__sk_buff* frame) {
   Label label = label_of(frame, *state);
   Queue* queue = queue_at(label.queue);
   if (label.kind != Label::kFence || queue == nullptr) return TC_ACT_SHOT;
-  if (++label.amount < kFenceLaps) {
+  if (--label.amount != 0) {
     put_label(frame, *state, label);
     return send_to(kHubDevice, BPF_F_INGRESS);
   }
   if (!is_after(*queue, label.ticket, queue->cleared)) return TC_ACT_STOLEN;
   queue->cleared = label.ticket;
+  if (label.ticket == queue->out) queue->in_flight = 0;
   const bool owes = current(queue->owed) != 0;
   if (label.ticket != current(queue->in)) return TC_ACT_STOLEN;
 

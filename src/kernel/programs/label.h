@@ -17,7 +17,7 @@ struct Label {
     kTwin,        // Follows it through that queue, since no program sees the frame itself leave.
     kSent,        // A frame in a tx queue,
     kSentTagged,  // and one that had a VLAN tag outside its bytes.
-    kFence,       // Follows a queue's last frame through the CPU's backlog. `amount` counts its laps.
+    kFence,       // Follows a queue's last frame through the CPU's backlog. `amount` is its laps to go.
   };
 
   Kind kind = kStranger;
