@@ -3,6 +3,8 @@
 #include <linux/inet_diag.h>
 #include <linux/rtnetlink.h>
 #include <linux/sock_diag.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <array>
@@ -65,6 +67,15 @@ std::optional<Route> find_route(const Endpoint& to) {
   if (to.address.sin6_family == AF_INET6 && to.address.sin6_scope_id != 0)
     route.interface = to.address.sin6_scope_id;
   return route;
+}
+
+size_t mtu_of(int interface) {
+  const Descriptor asker(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ifreq request{};
+  request.ifr_ifindex = interface;
+  const bool found =
+      ioctl(asker.get(), SIOCGIFNAME, &request) == 0 && ioctl(asker.get(), SIOCGIFMTU, &request) == 0;
+  return found ? request.ifr_mtu : 0;
 }
 
 // Linux does not say whose a socket is, but it turns multicast loopback off on each that it opens for a

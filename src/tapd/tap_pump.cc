@@ -181,17 +181,19 @@ void TapPump::catch_up_with_ring() {
 
 // Returns how many packets it handled.
 size_t TapPump::receive(Port& port) {
+  const bool unmerges = role_ == tap::Role::kTagger || port.side == Side::kOut;
   arrivals_.clear();
   for (const io::Datagram& datagram : port.queues->receive()) {
-    if (port.side == Side::kIn || !from_stranger(datagram))
-      arrivals_.push_back({datagram.bytes, datagram.time});
+    if (port.side == Side::kOut && from_stranger(datagram)) continue;
+    arrivals_.push_back({datagram.bytes, datagram.time});
+    if (unmerges) unmerger_.note_link(datagram);
   }
   for (const io::UdpSocket::Overflow& overflow : port.queues->overflows()) report(port.side, overflow);
   in_trains_ = role_ != tap::Role::kTagger && arrivals_.size() >= kLeastTrain * port.queues->messages();
 
   const io::ClockPair clocks = io::read_both_clocks();
   if (port.side == Side::kIn) shed_flood(clocks.monotonic);
-  if (role_ == tap::Role::kTagger || port.side == Side::kOut) {
+  if (unmerges) {
     unmerger_.cut(arrivals_);
   } else if (sockets_.size() > 1) {
     for (const tap::Arrival& arrival : arrivals_) {

@@ -41,7 +41,7 @@ Result<std::unique_ptr<TapServer>> TapServer::open(Runtime& runtime, const TapSe
     if (!socket) return socket.error();
     sockets.push_back(std::move(*socket));
   }
-  if (sockets.size() > 1) {
+  if (sockets.size() > 1 || options.role == tap::Role::kTagger) {
     if (const Status told = sockets.back().tell_origins(); !told) return told.error();
   }
   io::Descriptor wake(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));

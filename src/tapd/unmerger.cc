@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/container_hash/hash.hpp>
 
+#include "os/route.h"
 #include "packet/offload.h"
 
 namespace cw::node {
@@ -100,6 +101,32 @@ void Unmerger::note(const tap::Arrival& arrival) {
   chain->forget_before(arrival.time - kMemory);
 }
 
+void Unmerger::note_mtu(uint32_t vni, const Parsed& packet, size_t mtu) {
+  const size_t sender = sender_of(vni, packet);
+  mtus_[sender % mtus_.size()] = {sender, std::clamp(mtu, kTunnelMtu, kEthernetMtu)};
+}
+
+// One that came in fragments has had its checksum finished.
+void Unmerger::note_link(const io::Datagram& datagram) {
+  if (datagram.bytes.size() <= kTunnelMtu || datagram.origin == nullptr) return;
+  if (datagram.time > links_read_ + kSecond) {
+    links_read_ = datagram.time;
+    link_mtus_.clear();
+  }
+  const auto [link, is_new] = link_mtus_.try_emplace(datagram.origin->interface);
+  if (is_new) link->second = io::mtu_of(link->first);
+  const sockaddr_in6& source = datagram.origin->source.address;
+  const bool ipv6 = source.sin6_family == AF_INET6 && !IN6_IS_ADDR_V4MAPPED(&source.sin6_addr);
+  const size_t size =
+      (ipv6 ? packet::kIpv6Size : packet::kIpv4Size) + packet::kUdpSize + datagram.bytes.size();
+  const std::optional<uint32_t> vni = packet::read_vxlan(datagram.bytes);
+  if (!vni || link->second == 0 || size <= link->second) return;
+  const Parsed packet = packet::parse(datagram.bytes.subspan(kVxlanSize));
+  const size_t excess = size - link->second;
+  if (excess >= packet.body.size() || packet.body.size() > kEthernetMtu || data_of(packet).empty()) return;
+  if (packet::awaits_offload(packet)) note_mtu(*vni, packet, packet.body.size() - excess);
+}
+
 // The notes that it finds are used up, whether or not the others follow.
 std::optional<Unmerger::Cut> Unmerger::take_parts(Chain& chain, const Parsed& merged, uint32_t size) {
   const size_t total = data_of(merged).size();
@@ -158,10 +185,7 @@ Unmerger::Cut Unmerger::find_cut(const tap::Arrival& arrival) {
   const size_t size = arrival.datagram.size();
   if (!vni || (chains_.empty() && size > kLongestSyn && size <= kTunnelMtu)) return {};
   const Parsed packet = packet::parse(arrival.datagram.subspan(kVxlanSize));
-  if (const size_t mtu = mtu_in(packet); mtu != 0) {
-    const size_t sender = sender_of(*vni, packet);
-    mtus_[sender % mtus_.size()] = {sender, std::clamp(mtu, kTunnelMtu, kEthernetMtu)};
-  }
+  if (const size_t mtu = mtu_in(packet); mtu != 0) note_mtu(*vni, packet, mtu);
   if (data_of(packet).empty()) return {};
   if (const auto chain = packet::awaits_offload(packet) ? chains_.find(*vni) : chains_.end();
       chain != chains_.end()) {

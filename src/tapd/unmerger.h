@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "os/udp.h"
 #include "tap/cutter.h"
 
 namespace cw::node {
@@ -23,6 +24,9 @@ class Unmerger {
 
   // Remembers a packet of a known chain on its way to a function.
   void note(const tap::Arrival& arrival);
+
+  // Learns the sender's MTU if the datagram is longer than its interface carries. Call it before cut().
+  void note_link(const io::Datagram& datagram);
 
   // Replaces each merged frame by its segments, which last until the next call.
   void cut(std::vector<tap::Arrival>& arrivals);
@@ -62,6 +66,7 @@ class Unmerger {
     bool offloads = false;
   };
 
+  void note_mtu(uint32_t vni, const packet::Parsed& packet, size_t mtu);
   bool was_left_to_offload(uint32_t vni, const packet::Parsed& packet);
   Cut find_cut(const tap::Arrival& arrival);
   static std::optional<Cut> as_noted(Chain& chain, const packet::Parsed& merged, bool may_be_sound);
@@ -69,7 +74,9 @@ class Unmerger {
 
   boost::unordered_flat_map<uint32_t, std::unique_ptr<Chain>> chains_;  // By VNI.
   std::vector<Habit> habits_{4093};
-  std::vector<std::pair<size_t, size_t>> mtus_{4093};  // Recent senders, and what their SYNs gave.
+  std::vector<std::pair<size_t, size_t>> mtus_{4093};  // Of recent senders.
+  boost::unordered_flat_map<int, size_t> link_mtus_;
+  Nanos links_read_ = kLongAgo;
   Nanos swept_ = kLongAgo;
   std::vector<tap::Arrival> result_;
   tap::Cutter cutter_;

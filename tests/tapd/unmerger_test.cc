@@ -5,6 +5,7 @@
 
 #include "lab/traffic/packet_builder.h"
 #include "packet/checksum.h"
+#include "tests/os/own_network.h"
 
 namespace cw::node {
 namespace {
@@ -83,6 +84,19 @@ TEST(Unmerger, N2180_AFrameIsMergedIfItIsOverItsSendersMtu) {
     payloads_after_cut(unmerger, syn);
     EXPECT_EQ(payloads_after_cut(unmerger, tcp(0, 1448, kOffloaded)),
               (mss == 1410 ? Sizes{1240, 208} : Sizes{1448}));
+  }
+}
+
+TEST(Unmerger, N2180_OrIfItIsLongerThanTheLinkThatItCameBy) {
+  const io::OwnNetwork network;
+  if (!network.entered()) GTEST_SKIP() << "making a network namespace needs root";
+  for (const int mtu : {1500, 1550}) {
+    io::OwnNetwork::run(fmt::format("ip link set dev lo mtu {}", mtu));
+    Unmerger unmerger;
+    Datagram frame = tcp(0, 1448, kOffloaded);
+    const io::Origin origin{*io::Endpoint::resolve("127.0.0.1:9"), 1};
+    unmerger.note_link({frame, kSecond, &origin});
+    EXPECT_EQ(payloads_after_cut(unmerger, frame), (mtu == 1500 ? Sizes{1240, 208} : Sizes{1448}));
   }
 }
 
