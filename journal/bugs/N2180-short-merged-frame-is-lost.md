@@ -1,4 +1,4 @@
-# N2180: If it has not seen its sender's SYN, an inline tagger leaves a merged TCP frame of 1,451 to 1,500 bytes uncut, so that a later link loses it.
+# N2180: If neither its sender's SYN nor the link that it came by shows the sender's MTU, an inline tagger leaves a merged TCP frame of 1,451 to 1,500 bytes uncut, so that a later link loses it.
 
 Status: open
 Class: HARM
@@ -17,4 +17,7 @@ Class: HARM
 
 **Ran.** That test, and the script.
 
-**Left.** A sender whose SYN the tap has not seen, as after its restart, or has forgotten among thousands of others. `Unmerger.Open_N2180_*` shows that.
+**Second fix.** An unfinished frame that is longer than the interface that it came by carries is surely merged, and gives its sender's MTU too. So no SYN is needed on links of 1,500, as in that script. It costs a tagger the origin of each message.
+
+**Left, and proposed as a limit.** No SYN was seen, the frame came by loopback or a link of over 1,500, and a later link has only 1,500. A host with an MTU of 1,500 that sends one segment, and one with 1,450 that merges two,
+then hand the socket the same bytes, and Linux tells it no segment size. Promise 1 forbids cutting the first. `Unmerger.Open_N2180_*` shows that.

@@ -1,6 +1,6 @@
-# N2320: A chain's hold queues open together and overflow the ring of a veth with GRO, so packets are lost and the function is accused.
+# N2320: A chain's hold queues opened together and overflowed the ring of a veth with GRO, so packets were lost and the function was accused.
 
-Status: open
+Status: fixed
 Class: HARM
 
 **Found by.** A tester (a model), on the real programs, trying the first fix of H414.
@@ -9,8 +9,19 @@ Class: HARM
 One CPU that sent to six other chains of a trunk lost 6,320, 9,448 and 10,064 of 108,000, and to four, 5,372 of 192,000. All read `drop` at the function.
 Five runs with `carries = "none"` lost nothing. Nor did four on a trunk that sent two trains in a row to each chain.
 
-**Cause.** Only read. `kMostPackets` bounds one queue. A chain has a queue for each CPU, and for each chain of its trunk that it talks to, and one spell opens them all at the same instant.
+**Causes.** There were two.
 
-**Test.** `tests/finds/plane/release_on_several_cpus_overflows_ring.py`.
+1. `kMostPackets` bounded one queue. A chain has a queue for each CPU, and for each chain of its trunk that it talks to, and one spell opens them all.
+2. A veth's ring is emptied by the CPU that first added to it. With no hold that is the sender's own, so it cannot send faster than the ring is emptied. After a hold it is the timer's CPU, which may put that work off.
+   A sender on another CPU then runs ahead and fills the ring. One held packet is enough, so no limit on a spell could cure it.
 
-**Mended in part.** The limit of 128 now counts all the queues of a frame's chains (`HarmTest.N2320_*`). That script then lost nothing in four runs, nor did the one with a trunk. In a fifth, on cores that were shared with an emulator and two other clusters, it lost 104 of 108,000. Probably other CPUs added their packets to the ring before the first had emptied it. So any burst takes room that others may need, as in N2323. The trunk's chain was 42% clean in its run.
+**Fix.** The limit counts all the queues of a frame's chains. And on a host with such a ring, a local sender's frame waits until other CPUs are through with what its chain's spell let go.
+A frame from a card counts as a part of that burst, and waits only if there is no room, since its CPU has a ring of its own to serve. The fence goes round once more for each packet let go, so that it outlasts the ring.
+
+**What failed.** To only count local senders' frames too passed the tester's script in 6 runs of 6, but not the test. What they had added kept the ring on the slow CPU after the fence was through.
+
+**Cost.** On such a host, a wait of a release's length for other CPUs' senders, and up to about 128 more laps of a fence for each spell.
+
+**Ran.** The tester's script on four busy cores. Before the second fix, 5 of 6 runs lost 32 to 256 packets. After it none of 5 lost any, nor did one with a trunk.
+
+**Tests.** `HarmTest.N2320_*` and `SlowCpuGatesTest.H414_N2320_*`.

@@ -34,13 +34,17 @@ ClockNote::Recollection ClockNote::recall(std::span<const PlacedClock> clocks, N
   if (taps.empty()) return {};
   std::optional<int64_t> no_later;
   int64_t no_earlier = INT64_MIN;
+  size_t left = 0;
   int64_t earliest = 0;  // By the clock that gives `no_later`, since the others may have stood still.
   for (const PlacedClock& clock : clocks) {
     const auto reading = std::ranges::find(taps, clock.boot, &Reading::boot);
     if (reading == taps.end()) continue;
+    ++left;
     const int64_t moment = wall - reading->behind + milliseconds(clock.offset);
     const int64_t drift = std::abs(milliseconds(now.steady) - moment) / TapClock::kDriftDivisor;
-    const int64_t doubt = error + milliseconds(clock.error + clock.sleep_error) + drift + kRounding;
+    int64_t doubt = error + milliseconds(clock.error) + drift + kRounding;
+    if (clock.woke > kLongAgo && milliseconds(clock.woke) >= moment - doubt)
+      doubt += milliseconds(kSleepError);
     if (!no_later || moment + doubt < *no_later) {
       no_later = moment + doubt;
       earliest = moment - doubt;
@@ -51,7 +55,10 @@ ClockNote::Recollection ClockNote::recall(std::span<const PlacedClock> clocks, N
     const int64_t by_wall = milliseconds(now.wall - now.steady) + taker_behind;
     return {.wall_offset = std::max(nanos(by_wall), least_offset)};
   }
-  return {no_earlier > *no_later, nanos(wall - earliest),
+  // The last clock that is left can be compared only with the verifiers' wall clocks.
+  const int64_t by_walls = wall - taker_behind - milliseconds(now.wall - now.steady);
+  const bool lags_walls = left == 1 && taps.size() > 1 && now.wall != 0 && no_earlier > by_walls;
+  return {no_earlier > *no_later || lags_walls, nanos(wall - earliest),
           trusted_for < 0 ? kLongAgo : std::min(now.steady, nanos(*no_later - trusted_for))};
 }
 

@@ -13,7 +13,7 @@ struct PlacedClock {
   uint32_t boot = 0;  // Names the clock.
   Nanos offset = 0;
   Nanos error = 0;
-  Nanos sleep_error = 0;  // For times from before the tap's last sleep.
+  Nanos woke = kLongAgo;  // From its last sleep, which the clock counts only roughly.
 };
 
 // What a chain's clocks showed at one moment. The next owner learns from it what only the last one could have

@@ -221,7 +221,8 @@ Nanos TapLink::place_through(Nanos time) const {
 
 PlacedClock TapLink::placed_clock() const {
   const Nanos drift = (runtime_.now() - last_heard_) / TapClock::kDriftDivisor;
-  return {static_cast<uint32_t>(boot_), clock_.offset(), clock_.error() + drift, woke_ ? kSleepError : 0};
+  return {static_cast<uint32_t>(boot_), clock_.offset(), clock_.error() + drift,
+          woke_ ? *woke_ + clock_.offset() : kLongAgo};
 }
 
 void TapLink::take_lapse(const tap::Lapse& lapse) {

@@ -36,7 +36,7 @@ TEST(ClockNote, HandsOnWhenAStandstillWasFound) {
 TEST(ClockNote, AllowsForDriftErrorAndASleepThatIsKnown) {
   EXPECT_FALSE(after(86'400 * kSecond, 80 * kSecond).stood_still);
   EXPECT_FALSE(after(kSecond, 40 * kMillisecond, {.boot = 2, .error = 40 * kMillisecond}).stood_still);
-  EXPECT_FALSE(after(kSecond, kSecond, {.boot = 2, .sleep_error = kSecond}).stood_still);
+  EXPECT_FALSE(after(kSecond, kSecond, {.boot = 2, .woke = 101 * kSecond + kAhead}).stood_still);
 }
 
 TEST(ClockNote, GivesTheOldWallClockByAnyTapThatHasNotRestarted) {

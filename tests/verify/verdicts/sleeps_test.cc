@@ -1,4 +1,6 @@
 // Clocks that stand still, as they do while a machine is suspended.
+#include <gtest/gtest-spi.h>
+
 #include "os/sleep_watch.h"
 #include "tests/verify/verdicts/expect.h"
 #include "tests/verify/verdicts/played_chain.h"
@@ -107,13 +109,16 @@ TEST(Sleeps, AnIdleChainIsCurrentAgainAfterOne) {
 }
 
 // After a long silence the verifier fails. Before the next begins, the exit misses half a second of a burst.
-PlayedChain::Counts findings_after_a_silence(Nanos silence, Nanos standstill, int owners = 1) {
+PlayedChain::Counts findings_after_a_silence(
+    Nanos silence, Nanos standstill, int owners = 1,
+    const std::function<void(PlayedChain&, bool has_owner)>& meanwhile = [](PlayedChain&, bool) {}) {
   PlayedChain chain;
   uint32_t sent = 0;
   const auto send = [&](Nanos time) {
     chain.send([&](uint32_t) { return PlayedChain::packet(++sent); }, 10 * kMillisecond, time);
   };
   send(kSecond);
+  meanwhile(chain, true);
   for (int owner = 0; owner < owners; ++owner) {
     if (owner > 0) chain.verifier->restart();
     chain.world.run_for(silence);
@@ -128,6 +133,7 @@ PlayedChain::Counts findings_after_a_silence(Nanos silence, Nanos standstill, in
   chain.tap(PlayedChain::kExit).lose_time(standstill);
   missing = false;
   send(kSecond);
+  meanwhile(chain, false);
   chain.verifier->start();
   return chain.findings();
 }
@@ -150,6 +156,47 @@ TEST(Sleeps, N595_ANewOwnerSeesAShortOneHoweverOldTheCheckpoint) {
                   testing::ElementsAre(testing::Pair("drop dpi>exit", 50)))
           << silence;
     }
+  }
+}
+
+// The exit's machine sleeps, under the last owner or after it.
+auto sleep_of_the_exit(bool under_owner) {
+  return [=](PlayedChain& chain, bool has_owner) {
+    if (has_owner != under_owner) return;
+    sim::Process& exit = chain.tap(PlayedChain::kExit);
+    exit.program<SimTap>()->distort_answers(
+        [woke = exit.now()](tap::PullAnswer& answer) { answer.woke = woke; });
+  };
+}
+
+TEST(Sleeps, Open_N595_ASleepInTheSameBacklogHidesNoShortOne) {
+  const auto found = findings_after_a_silence(20 * kSecond, 500 * kMillisecond, 1, sleep_of_the_exit(false));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, testing::IsEmpty()), "");
+}
+
+TEST(Sleeps, N595_AnEarlierSleepHidesNoShortOne) {
+  EXPECT_THAT(findings_after_a_silence(20 * kSecond, 500 * kMillisecond, 1, sleep_of_the_exit(true)),
+              testing::IsEmpty());
+  EXPECT_THAT(findings_after_a_silence(20 * kSecond, 0, 1, sleep_of_the_exit(true)),
+              testing::ElementsAre(testing::Pair("drop dpi>exit", 50)));
+}
+
+// No clock is left to show it, but nor is a log that would prove a loss.
+TEST(Sleeps, N595_OneAccusesNobodyIfAllOtherTapsHaveRestarted) {
+  for (size_t lossy = 0; lossy <= PlayedChain::kLastLink; ++lossy) {
+    const size_t paused = lossy / 2 + 1;
+    PlayedChain chain;
+    chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
+      return hop == lossy && PlayedChain::serial(datagram) / 50 == 10;
+    };
+    chain.world.after(3 * kSecond, [&] { chain.verifier->kill(); });
+    chain.world.after(5500 * kMillisecond, [&] { chain.tap(paused).lose_time(500 * kMillisecond); });
+    chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, 10 * kMillisecond, 12 * kSecond);
+    for (size_t place = 0; place <= PlayedChain::kExit; ++place) {
+      if (place != paused) chain.tap(place).restart();
+    }
+    chain.verifier->start();
+    EXPECT_THAT(chain.findings(), testing::IsEmpty()) << lossy;
   }
 }
 
