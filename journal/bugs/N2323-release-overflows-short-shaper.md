@@ -16,4 +16,13 @@ All read `drop` at the function. Two runs with `carries = "none"` lost nothing. 
 
 **Left.** A queue in another namespace or on another host, a policer, and a kind of qdisc whose limit is not read. Pacing would help those, and was not built.
 
+**No rule can remove all of it.** A MAC in the timing needs some packet to be delayed more than a later one, since delays are bounded. Those two then leave closer together than they came. Take an even flow behind a policer
+of just its rate, with a bucket of one packet. It loses nothing with no holds, and loses a packet to any MAC. Until then it looks the same from every tap as a free path, on which the brief wants `clean`. And a function that drops that packet
+on purpose gives the same logs, which promise 4 calls a `drop`. So the first loss, and its verdict, are forced. Later losses are not, which is why this stays open.
+
+**Left to try.** Both are reasoned only.
+
+- To let frames go at twice the pace that they came. It would spare queues that are under half full. It needs a plug for each frame, and a verifier that expects the pace.
+- To shorten a chain's holds when the verifier finds that held packets are lost more often than others. A TCP flow that fills its link loses packets anyway, and would lose them at spells' ends, so it would never read clean.
+
 **Test.** `tests/finds/plane/release_overflows_short_shaper.py --inside`, which puts the shaper in the function's namespace.
