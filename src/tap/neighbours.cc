@@ -5,6 +5,8 @@
 #include <tuple>
 #include <utility>
 
+#include "tap/shedder.h"
+
 namespace cw::tap {
 namespace {
 
@@ -41,6 +43,11 @@ constexpr int kJammedToDisband = 2;
 constexpr Nanos kLeastWary = 8 * kSecond;
 constexpr Nanos kMostWary = 128 * kSecond;
 
+// A tenant that sends enough to be shed may soon be, or be late, and its guests' MACs would go with it. So for a
+// while another tenant's chain carries, if one has this many spaced packets a second.
+constexpr double kAmpleRate = 200;
+constexpr Nanos kFloodingFor = 30 * kSecond;
+
 constexpr Nanos kBlockedFor = 3 * kSecond;  // After word that most of a round was.
 
 // In proportion to the packets that are held for a MAC: those that share a spell, over the bits that it
@@ -65,6 +72,7 @@ Neighbour::Neighbour(Neighbourhoods& all, const pb::Chain& settings, LogId log, 
     : all_(all),
       key_{std::hash<std::string>()(settings.exit().node()), settings.mac_bits()},
       id_(settings.id()),
+      tenant_(std::hash<std::string>()(settings.tenant())),
       carries_(settings.carries()),
       standing_(std::move(standing)) {
   if (all_.next_seat_ == 0) all_.next_seat_ = log >> 32;
@@ -115,6 +123,15 @@ void Neighbour::keep_up(Nanos time) {
   std::erase_if(home_->shares, [&](const Neighbourhoods::Share& share) { return share.expires < time; });
 }
 
+void Neighbour::note_floods(Nanos time) {
+  std::erase_if(home_->flooding_until, [time](const auto& each) { return each.second <= time; });
+  std::map<size_t, double> rates;
+  for (const Neighbour* chain : home_->candidates) rates[chain->tenant_] += chain->standing_(time).packets;
+  for (const auto& [tenant, rate] : rates) {
+    if (rate > Shedder::kLeastRate) home_->flooding_until[tenant] = time + kFloodingFor;
+  }
+}
+
 void Neighbour::elect(Nanos time) {
   Neighbour* const last = home_->carrier.chain;
   // A successor's spells and its own would hide each other, so it finishes its MAC first.
@@ -127,8 +144,9 @@ void Neighbour::elect(Nanos time) {
   if (home_.use_count() == 1) return;
   if (last != nullptr && last->unconfirmed_since_ < time - kWordDue) last->fail(time);
   const bool wary = time < home_->wary_until;
+  note_floods(time);
 
-  std::optional<std::tuple<bool, bool, bool, bool, double>> least_faults;
+  std::optional<std::tuple<bool, bool, bool, bool, bool, double>> least_faults;
   std::erase_if(home_->candidates, [&](Neighbour* chain) {
     const Standing standing = chain->standing_(time);
     chain->is_candidate_ = time < standing.last + kStopped;
@@ -138,13 +156,15 @@ void Neighbour::elect(Nanos time) {
       return false;
 
     const bool quiet = chain->is_quiet(standing, time);
+    const bool exposed = home_->flooding_until.contains(chain->tenant_) ||
+                         (!home_->flooding_until.empty() && standing.spaced < kAmpleRate);
     const bool bulk = standing.packets >= kBulkRate || chain->holding_ == Holding::kShared;
     const bool unready = !standing.is_free || time >= standing.last + kLull || time < chain->blocked_until_;
     // Where trains are shared, any chain's spell holds as many packets, and a faster one needs fewer spells.
     const bool faster_is_better =
         (wary || chain->holding_ == Holding::kShared) && standing.packets < kBulkRate;
     const double cost = faster_is_better ? 1 / standing.spaced : cost_of(standing);
-    const std::tuple faults(chain->has_failed_, quiet, bulk, unready,
+    const std::tuple faults(chain->has_failed_, quiet, exposed, bulk, unready,
                             chain == last ? cost / kCheaperToOust : cost);
     if (!least_faults || faults < *least_faults) {
       least_faults = faults;

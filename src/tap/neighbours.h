@@ -56,6 +56,7 @@ class Neighbourhoods {
     Carrier carrier;
     std::vector<Neighbour*> candidates;  // All that may be elected, and some that have since fallen silent.
     std::vector<Share> shares;
+    std::map<size_t, Nanos> flooding_until;  // By the hash of a tenant's name.
 
     int jammed_macs = 0;          // Its carriers' latest, in a row.
     Nanos wary_until = kLongAgo;  // Until then it shuns those that have failed, and prefers a fast carrier.
@@ -119,6 +120,7 @@ class Neighbour {
  private:
   void move_home();
   void withdraw();
+  void note_floods(Nanos time);
   void elect(Nanos time);
   void fail(Nanos time);
   bool is_quiet(const Standing& standing, Nanos time) const;
@@ -127,6 +129,7 @@ class Neighbour {
   Neighbourhoods::Key key_;
   std::shared_ptr<Neighbourhoods::Neighbourhood> home_;
   ChainId id_;
+  size_t tenant_;
   pb::Carries carries_;
   Ask standing_;
   timing::Holding holding_ = timing::Holding::kFree;
