@@ -317,7 +317,7 @@ void OwnedChain::note_clocks() {
 
 // It stays idle, so a record of a log that is lost meanwhile reaches no further back.
 void OwnedChain::renew_note() {
-  decided_ = decided_through();
+  keep_decided();
   emit({});
 }
 
@@ -330,7 +330,7 @@ void OwnedChain::set_aside() {
 
 // The next one begins from the last checkpoint.
 void OwnedChain::drop_verifier() {
-  decided_ = decided_through();
+  keep_decided();
   resting_ = idle_ = awake_ = clock_jumped_ = backed_up_ = false;
   if (std::exchange(heavy_, nullptr)) host_.side_threads.discard(std::move(verifier_));
   count_memory(0);
@@ -367,6 +367,7 @@ void OwnedChain::on_runs(size_t point, std::vector<tap::Run> runs, Nanos offset)
   errors.reserve(runs.size());
   for (const tap::Run& run : runs) {
     errors.push_back(feeds_.error_at(point, run.first + offset, now));
+    errors_.add(run.last + offset, errors.back());
     packets_ += run.sightings.size();
     host_.counters.packets += run.sightings.size();
     unworked_packets_ += run.count;
@@ -425,7 +426,7 @@ void OwnedChain::prefetch(int depth) const {
 
 // The exit is polled last, so its answer is when most can be decided.
 void OwnedChain::stir() {
-  decided_ = decided_through();
+  keep_decided();
   resting_ = idle_ = false;
   if (!std::exchange(awake_, true)) host_.wake_after_sweep(settings_.id(), &feeds_.exit());
 }
@@ -645,6 +646,8 @@ void OwnedChain::emit(std::vector<Verdict> verdicts) {
   note_clocks();
   if (list_->add(std::move(verdicts), *verifier_, {decided_, packets_})) catch_up_.note_block();
   decided_ = std::max(decided_, verifier_->complete_through());
+  errors_.add(decided_, feeds_.clock_error());
+  errors_.forget_before(std::min(decided_, list_->outbox().complete_through()));
 }
 
 void OwnedChain::tend(Nanos now) {
@@ -720,11 +723,16 @@ void OwnedChain::skip_backlog(std::string_view why) {
 // An idle chain is complete as far as its taps are, which costs nothing to keep up.
 Nanos OwnedChain::decided_through() const { return idle_ ? std::max(decided_, feeds_.through()) : decided_; }
 
+void OwnedChain::keep_decided() {
+  if (idle_) errors_.add(decided_ = decided_through(), feeds_.clock_error());
+}
+
 Nanos OwnedChain::complete_through() const {
   if (!resting_ && !list_) return kLongAgo;
   const Nanos through =
       resting_ ? feeds_.links_through() : std::min(decided_through(), list_->outbox().complete_through());
-  return through > feeds_.doubt_until() ? std::max(kLongAgo, through - feeds_.clock_error()) : kLongAgo;
+  const Nanos error = std::max(feeds_.clock_error(), resting_ ? 0 : errors_.from(through));
+  return through > feeds_.doubt_until() ? std::max(kLongAgo, through - error) : kLongAgo;
 }
 
 }  // namespace cw::verify

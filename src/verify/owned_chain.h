@@ -6,6 +6,7 @@
 #include "verify/chain_list.h"
 #include "verify/explanations.h"
 #include "verify/memory_shares.h"
+#include "verify/placing_errors.h"
 #include "verify/poll_schedule.h"
 #include "verify/saved_check.h"
 #include "verify/settings_history.h"
@@ -187,6 +188,7 @@ class OwnedChain final : private TapLink::Reader {
   void watch_memory(size_t backlog);
   void emit(std::vector<Verdict> verdicts);
   Nanos decided_through() const;
+  void keep_decided();
 
   // A chain rests while it is idle, all its verdicts are saved and all its feeds keep up. Its upkeep then
   // reads only these first members.
@@ -225,6 +227,7 @@ class OwnedChain final : private TapLink::Reader {
   Nanos tap_overloaded_at_ = kLongAgo;  // When one last said so.
 
   CatchUp catch_up_;
+  PlacingErrors errors_;
   Nanos decided_ = kLongAgo;     // Unless idle: see decided_through().
   Nanos forgets_at_ = kForever;  // If it is still idle then, it takes a step all the same.
   bool idle_ = false;

@@ -1,5 +1,6 @@
 #include "base/verdict_text.h"
 #include "tests/verify/verdicts/expect.h"
+#include "tests/verify/verdicts/played_chain.h"
 
 namespace cw::lab {
 namespace {
@@ -54,6 +55,20 @@ TEST_P(Completeness, NothingIsDatedBeforeATimeThatWasCalledComplete) {
 
 INSTANTIATE_TEST_SUITE_P(, Completeness,
                          testing::Combine(testing::Values(5, 50, 200), testing::Range(1, 31)));
+
+// Answers that are slow on their way back make the taps' times seem later than they were.
+TEST(Freshness, N1951_AllowsForTheClocksThatPlacedTheOldestBlock) {
+  PlayedChain chain;
+  chain.world.network().filter = [](const sim::Packet& packet) { return packet.is_reply ? 60 * kMillisecond : 0; };
+  chain.world.run_for(60 * kSecond);
+  chain.ledger().down = true;
+  const Nanos left_by = chain.verifier->now() + kMillisecond;
+  chain.send(PlayedChain::packet(1));
+  chain.world.run_for(4 * kSecond);
+  chain.world.network().filter = {};
+  chain.world.run_for(40 * kSecond);
+  EXPECT_GE(chain.lag(), chain.verifier->now() - left_by);
+}
 
 void expect_no_name_twice(const std::vector<Verdict>& verdicts) {
   std::set<std::tuple<LogId, uint64_t, uint64_t>> names;

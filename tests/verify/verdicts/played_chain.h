@@ -99,6 +99,7 @@ class PlayedChain {
   }
 
   sim::Process& tap(size_t place) { return *taps_[place]; }
+  MemoryLedger& ledger() { return ledger_; }
   MemoryLedger::Chain& saved() { return ledger_.chains[1]; }
 
   // The verdict of the block that holds a packet which was sent to that port at that time on the tagger's
