@@ -141,6 +141,10 @@ Status remove_node(ClusterState& state, const std::string& name) {
 Status expel_node(Edit edit, const std::string& name) {
   const pb::NodeRecord* node = edit.state.node(name);
   const bool knew_all = edit.state.ledgers().contains(name) || passes_backups(edit, name);
+  if (!edit.state.work(name).left.empty() && std::ranges::count(edit.command.down(), name) == 0 &&
+      edit.is_under(kEditionOfSeamlessChanges))
+    return fail(Code::kConflict, "the logs of tap '{}' are still to be read; drain it first, or stop it",
+                name);
   Status done;
   if (node != nullptr && node->spec().role() == pb::NodeSpec::GATEWAY)
     done = check_cluster_survives(edit, {name});

@@ -125,6 +125,9 @@ void LedgerRole::take_command(std::string command, Nanos came_at, Runtime::Reply
     if (std::ranges::any_of(state->ledgers(), may_have_died))
       return runtime_.after(raft::kBeat, [=, this] { take_command(command, came_at, reply); });
     parsed->mutable_down()->Assign(down.begin(), down.end());
+    if (const std::string& tap = parsed->expel_node();
+        !state->work(tap).left.empty() && roster_.silence(tap, runtime_.now()) > kTapSyncHold + kSecond)
+      parsed->add_down(tap);
     command = parsed->SerializeAsString();
   }
   if (parsed && parsed->has_author())

@@ -97,6 +97,20 @@ TEST_F(InEffect, K67_ACutOffTapComesToRefuseAnExpelledServer) {
   EXPECT_THAT(refusal, HasSubstr("cannot tell who is expelled"));
 }
 
+// No verifier of this fleet ever catches up.
+TEST_F(InEffect, N2963_AFormerTapWithUnreadLogsIsRemovedOnlyIfItIsDown) {
+  fleet_.add(node_spec(pb::NodeSpec::WITNESS, 9, "server-9"));
+  fleet_.world().run_for(3 * kSecond);
+  pb::ChainSpec spec = watched(chain_spec(3, 0));
+  spec.mutable_functions(0)->set_witness("witness-9");
+  ASSERT_EQ(apply({spec}), "[]");
+  ASSERT_EQ(apply({watched(chain_spec(3, 0))}), "[]");
+  EXPECT_THAT(outcome({"DELETE", "nodes/witness-9"}), HasSubstr("still to be read"));
+  fleet_.process("witness-9").kill();
+  fleet_.world().run_for(6 * kSecond);
+  EXPECT_EQ(send({"DELETE", "nodes/witness-9"}).status, 200);
+}
+
 TEST_F(InEffect, H613_ARemovalWaitsForEveryTagger) {
   pb::ChainSpec spec = watched(chain_spec(3, 0));
   for (const char* node : {"tagger-0", "tagger-1"}) {
