@@ -9,4 +9,4 @@ Class: WRONG
 
 **Fix.** It has those two as flags. Without them it still takes the incident as it is, since it cannot know what its user last looked at.
 
-**Test.** `test_incidents_and_flows` in `tests/cli/commands_check.py`.
+**Test.** `test_n2962_*` in `tests/cli/commands_check.py`.

@@ -37,7 +37,7 @@ pb::NodeStatus node_status(const ClusterState& state, const Roster& roster, cons
   status.mutable_record()->set_draining(record.draining());
   status.set_ahead(node.name() == state.settings().went_back());
   for (const pb::Leftover& leftover : record.leftovers().list()) {
-    if (leftover.state() != pb::Leftover::FORMER) *status.add_leftovers() = leftover;
+    if (leftover.state() != pb::Leftover::FORMER) (*status.add_leftovers() = leftover).clear_seal();
   }
   if (const auto word = last_word(roster, taps, node, now)) {
     status.set_silent_ms(in_milliseconds(word->silence));

@@ -69,13 +69,20 @@ class Commands(unittest.TestCase):
         tampered("calls", "drop")
         line = run("incidents", "--type", "drop", "--chain", "calls").stdout
         self.assertRegex(line, "calls drop: 1 packet dropped between firewall and ids")
-        run("acknowledge", line.split()[-1].rstrip("]"), "--seen-severity=info", "--seen-packets=1")  # N2962
-        self.assertIn("1 packet", run("incidents", "--type", "drop", "--chain", "calls", "--unacknowledged").stdout)
         run("acknowledge", line.split()[-1].rstrip("]"), "a\nnote")
         self.assertIn('acknowledged: "a\\nnote"]', run("incidents", "--type", "drop").stdout)
         self.assertEqual(run("incidents", "--type", "drop", "--chain", "calls", "--unacknowledged").stdout, "")
         self.assertIn("pool", [flow["type"] for flow in objects(run("flows", "calls", "--json").stdout)])
         self.assertEqual(run("flows", ODD_NAME).returncode, 0)
+
+    def test_n2962_an_acknowledgement_covers_only_what_was_seen(self) -> None:
+        def unacknowledged() -> list[str]:
+            found = run("incidents", "--type", "tampering", "--unacknowledged", "--json").stdout
+            return [incident["id"] for incident in objects(found)]
+
+        first = wait_for("tampering", unacknowledged)[0]
+        run("acknowledge", first, "--seen-severity=warning", "--seen-packets=1")
+        self.assertIn(first, unacknowledged())
 
     def test_a_killed_follower_of_incidents_resumes_from_its_cursor_file(self) -> None:
         tampered("calls", "drop")
