@@ -18,3 +18,5 @@ was given up. From reading: Linux empties a queue 64 frames at a time, so its fi
 To demand the bug would be flaky: with bursts of 100 to 1,000 it took from 1 to 13 s in five runs, and did not show in 20 s in two.
 
 **A second try,** which is kept. A queue is taken over only if none of its frames is in its old CPU's backlog, and a deadlock that ends otherwise makes the tagger distrust the chain. The bug still showed, in one of about ten runs of the test on loaded cores. We have no figure for the old code under that load, and no test of the distrust.
+
+It is not [N2581](N2581-busy-server-wrong-verdicts.md): after that fix it showed in one of four runs of the test.

@@ -27,3 +27,5 @@ No run had a `packet_count` once [N1685](N1685-checker-misdates-overtaken-packet
 **Why it is not mended.** The waiting CPU spins in a softirq and serves nobody else, so a longer wait spreads the stall and only moves the limit. To keep a connection on its queue's CPU needs RPS, as in N1480.
 
 **Test.** `SlowCpuGatesTest.Open_N1686_*`.
+
+The same limit ends a sender's wait for a CPU that is emptying a veth's ring ([N2320](N2320-release-on-several-cpus-overflows-ring.md)).

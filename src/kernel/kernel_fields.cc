@@ -104,6 +104,7 @@ Result<KernelFields> find_kernel_fields() {
   const KernelFields fields{
       .frame_device = needed(frame, "dev"),
       .frame_connection = optional(frame, "_nfct"),
+      .device_network = optional(device, "nd_net"),
       .device_netfilter = optional(device, "nf_hooks_ingress"),
       .device_xdp = needed(device, "xdp_prog"),
       .device_master = needed(device, "rx_handler"),

@@ -369,6 +369,32 @@ TEST_P(TrainTest, U23_ATrainWithAChainThatCarriesNothingEndsTheSpell) {
   EXPECT_EQ(stats().flushes, 1);
 }
 
+TEST_P(TrainTest, Open_U23_SoDoesOneWhoseConnectionHasJustChangedItsCpu) {
+  if (CPU_COUNT(&all_cpus) < 2) GTEST_SKIP() << "it needs two CPUs";
+  start({{1, {}}});
+  pb::Chain settings = chain_at("t", 2);
+  settings.set_carries(pb::CARRIES_NONE);
+  watcher->set_chain(settings);
+  send({1, 2});
+  watcher->gates()->set_schedule(1, kLong);
+  send_until_one_waits();
+  const uint64_t held = stats().held;
+  move_to(other_cpu());
+  send({1, 2});
+  wait_until([&] { return read_at.size() == sent; });
+  if (stats().held == held && stats().flushes == 0) GTEST_SKIP() << "the train missed the spell";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stats().held, held), "");
+}
+
+// Its connection's frames were held as one chain's, and it is the first to mix that with another.
+TEST_P(TrainTest, N2861_TheFirstMixedTrainFollowsItsConnectionToAnotherCpu) {
+  start({{1, kLong}, {2, {}}});
+  send_until_one_waits();
+  move_to(other_cpu());
+  send({1, 2});
+  expect_all_in_order();
+}
+
 TEST_P(TrainTest, H409_AChainFollowsItsFramesInAnothersQueueAfterTheirLastTrain) {
   start({{1, {}}, {2, {}}});
   send({1, 2});

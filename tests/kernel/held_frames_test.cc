@@ -632,6 +632,39 @@ TEST_P(SentGatesTest, Open_U44_NoProgramStaysOnAnInterfaceThatHasLeft) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(left, IsEmpty()), "");
 }
 
+// Each namespace has its own indexes, and Linux may renumber an interface as it moves.
+TEST_P(SentGatesTest, N2860_AnInterfaceThatHasLeftIsNotTakenForOneWithItsIndex) {
+  if (!has_tcx()) GTEST_SKIP() << "it needs Linux 6.6";
+  start({{1, {}}});
+  const int index = index_of("a");
+  std::barrier step(2);
+  pid_t elsewhere = 0;
+  std::thread other([&] {
+    EXPECT_EQ(unshare(CLONE_NEWNET), 0);
+    elsewhere = gettid();
+    step.arrive_and_wait();
+    step.arrive_and_wait();
+    OwnNetwork::run(
+        "ip link set dev a up && ip address add 192.0.2.8/24 dev a && "
+        "ip neighbour add 192.0.2.9 lladdr 02:00:00:00:00:09 dev a");
+    EXPECT_EQ(index_of("a"), index);
+    send_to("192.0.2.9:4789");
+    send_slowly(5);
+  });
+  step.arrive_and_wait();
+  OwnNetwork::run(fmt::format(
+      "ip link set dev a netns {} && ip link add name a index {} type veth peer name z", elsewhere, index));
+  const auto catch_up = [&] {
+    const Nanos now = io::monotonic_now();
+    wait_until([&] { return watcher->drain(sink) && watcher->audited_through() > now; });
+  };
+  catch_up();
+  step.arrive_and_wait();
+  other.join();
+  catch_up();
+  EXPECT_THAT(sink.times, IsEmpty());
+}
+
 TEST_P(SentGatesTest, ItIsBlindForAsLongAsItsTcxProgramWasOff) {
   if (!has_tcx()) GTEST_SKIP() << "it needs Linux 6.6";
   start({{1, {}}});

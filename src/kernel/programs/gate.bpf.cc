@@ -133,8 +133,20 @@ static CW_INLINE void tag(__sk_buff* frame, bool sent, Tour& tour) {
     passage.opens = 0;
 }
 
+static CW_INLINE __u64 network_of(__sk_buff* frame, const KernelFields& at) {
+  return field(field(address_of(frame), at.frame_device), at.device_network);
+}
+
+// An interface takes its tcx programs along to another namespace, where its index means another.
+extern "C" __attribute__((noinline)) int is_abroad(__sk_buff* frame) {
+  const HoldState* state = hold_state();
+  return state != nullptr && state->network != 0 && network_of(frame, state->fields) != state->network ? 1
+                                                                                                       : 0;
+}
+
 // A held frame comes back to the start of a tx hook, so the first filter there holds it.
 extern "C" CW_SECTION("tc") int on_tx(__sk_buff* frame) {
+  if (is_abroad(frame) != 0) return TC_ACT_UNSPEC;
   if (!has_returned(frame)) {
     Tour tour{};
     tag(frame, true, tour);
@@ -159,6 +171,7 @@ extern "C" __attribute__((noinline)) int note_taken(const Passage* passage) {
 
 // It comes back behind the end of an rx hook, so only the last filter there may hold it.
 extern "C" CW_SECTION("tc") int on_rx(__sk_buff* frame) {
+  if (is_abroad(frame) != 0) return TC_ACT_UNSPEC;
   count_frame(frame, false);
   Tour tour{};
   tag(frame, false, tour);
@@ -188,8 +201,11 @@ extern "C" CW_SECTION("tc") int must_wait(__sk_buff* frame) {
   return admit_received(frame) ? kMatches : kDoesNotMatch;
 }
 
-// The process runs this to learn which of those two the kernel needs.
-extern "C" CW_SECTION("tc") int try_first_queue(__sk_buff* frame) { return send_copy(frame, kFirstQueue); }
+// The process runs this to learn which of those two the kernel needs. The frame is of its own namespace.
+extern "C" CW_SECTION("tc") int try_first_queue(__sk_buff* frame) {
+  if (HoldState* state = hold_state()) state->network = network_of(frame, state->fields);
+  return send_copy(frame, kFirstQueue);
+}
 
 extern "C" CW_SECTION("tc") int at_hub(__sk_buff* frame) { return sort_at_hub(frame); }
 extern "C" CW_SECTION("tc") int on_fence(__sk_buff* frame) { return pass_fence(frame); }

@@ -168,6 +168,7 @@ struct Queue {
 struct KernelFields {
   __u32 frame_device = 0;
   __u32 frame_connection = 0;
+  __u32 device_network = 0;
   __u32 device_netfilter = 0;
   __u32 device_xdp = 0;
   __u32 device_master = 0;
@@ -207,7 +208,9 @@ struct HoldState {
   __u32 secret = 0;       // Marks what the programs send to the tagger's devices.
   Room room;
   KernelFields fields;
+  __u32 unused = 0;
 
+  __u64 network = 0;     // The address of the tagger's namespace, once it has had queues.
   __u64 taken[2] = {};   // A bit for each queue that may be taken.
   __u32 needed[2] = {};  // The most that were wanted at once.
   __u64 mixed_at = 0;

@@ -456,6 +456,25 @@ extern "C" __attribute__((noinline)) int survey(__sk_buff* frame, const Passage*
   return is_clear ? 1 : 0;
 }
 
+struct Mixer {
+  __sk_buff* frame;
+  const Passage* passage;
+  __u64 candidates;
+};
+
+// A connection's frames from before their chains began to mix are noted under each chain. They may be in
+// several queues, so it joins none.
+static long await_unmixed(__u32 index, Mixer* mixer) {
+  const __u64 rest = mixer->candidates >> index;
+  const Passage& passage = *mixer->passage;
+  const Queue* queue = (rest & 1) != 0 ? queue_at(queue_number(passage.sent != 0, index)) : nullptr;
+  if (queue == nullptr) return rest == 0 ? 1 : 0;
+  const SlotGate* gate = queue->cpu != this_cpu() ? gate_at(queue->slot) : nullptr;
+  if (gate != nullptr && passage.time < gate->mixed_at + kMixingLasts)
+    follow_other_cpu(mixer->frame, connection_of(mixer->frame, mix(passage.hook, queue->slot)), kWholeRoom);
+  return 0;
+}
+
 // Returns 1 if the frame must wait. It then has its ticket and label, and must go to its queue.
 extern "C" __attribute__((noinline)) int admit(__sk_buff* frame, Passage* passage) {
   HoldState* state = hold_state();
@@ -467,6 +486,10 @@ extern "C" __attribute__((noinline)) int admit(__sk_buff* frame, Passage* passag
   const bool may_wait = passage->opens != 0 || taken_bits(*state, sent) != 0;
   if (frame->len < kShortestFrame || (!may_wait && (find_udp(frame) & kInFragment) == 0)) return 0;
 
+  if (passage->mixing != 0) {
+    Mixer mixer{frame, passage, taken_bits(*state, sent)};
+    call(BPF_FUNC_loop, kMaxQueues, await_unmixed, &mixer, 0);
+  }
   const __u64 connection =
       connection_of(frame, mix(passage->hook, passage->mixing != 0 ? kNoSlot : passage->slot));
   const __u32 number = choose_queue(frame, passage, connection);
