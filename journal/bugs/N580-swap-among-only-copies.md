@@ -39,3 +39,6 @@ Every byte that was sent did pass every point in time, so this is the case that 
 **What is left.** Without `--entry` there is only the timeline, so a shift of under `--max-delay` cannot be seen. At 2 ms, 4 of 9 far swaps read clean, and the timing code caught the rest. To doubt all such streams is N422 again. A manifest that gave the time at which each run's last packet was sent would end it.
 `OnlyCopies.Open_N580_*` is expected to fail.
 Also, a tester (a model) saw a drop of a capture's very first copy vouched for, beside a later replay: the first delay is taken for the true one.
+
+**Third fix, of that part.** If copies turn out early and no anchor has given the delay, the doubt now reaches back to the first copy. `OnlyCopies.N580_NorIsADropOfTheVeryFirst` fails without that. It has `--entry`; without one, earlier verdicts may already be out.
+We did not build the longer manifest. It would give one delay for each run, too few to average jitter out, so we expect that very dense streams would still be either doubted or vouched for.

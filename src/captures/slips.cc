@@ -13,7 +13,10 @@ constexpr double kMostDrift = 200e-6;
 }  // namespace
 
 std::optional<Nanos> Slips::note(uint64_t name, Nanos entered, Nanos delay, uint32_t copies) {
-  if (!delay_) delay_ = delay;
+  if (!delay_) {
+    delay_ = delay;
+    guessed_at_ = entered;
+  }
   const auto [found, is_new] = streams_.try_emplace(name, Stream{entered});
   if (is_new) return std::nullopt;
   Stream& stream = found->second;
@@ -32,6 +35,8 @@ std::optional<Nanos> Slips::note(uint64_t name, Nanos entered, Nanos delay, uint
               .spans_out = is_out ? std::min(stream.spans_out + 1, kLeastSpans) : 0,
               .period = period,
               .earlier_off = std::min(stream.first_off, is_out ? stream.earlier_off : kForever)};
+    // It may be the first copies that were late.
+    if (is_out && lag < 0 && guessed_at_) stream.earlier_off = *guessed_at_;
   }
   return stream.spans_out == kLeastSpans ? std::optional(std::min(stream.earlier_off, entered))
                                          : std::nullopt;

@@ -19,6 +19,7 @@ class Slips {
   // A packet that can be no other took so long, by the two captures' clocks.
   void anchor(Nanos delay) {
     delay_ = delay;
+    guessed_at_.reset();
     if (!streams_.empty()) streams_ = decltype(streams_)();
   }
 
@@ -43,6 +44,7 @@ class Slips {
   Nanos hold_ = 0;
   bool may_drop_ = false;
   std::optional<Nanos> delay_;
+  std::optional<Nanos> guessed_at_;  // When the copy entered whose delay that is, for lack of an anchor.
   boost::unordered_flat_map<uint64_t, Stream> streams_;
 };
 

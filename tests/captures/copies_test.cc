@@ -196,6 +196,16 @@ TEST_F(OnlyCopies, N580_ADropAndAFarReplayAreNotVouchedFor) {
   }
 }
 
+TEST_F(OnlyCopies, N580_NorIsADropOfTheVeryFirst) {
+  Trace input;
+  for (int i = 0; i < 3000; ++i) input.push_back(made_up(kStart + i * 20 * kMillisecond, 1));
+  const Trace sent = tag(input);
+  Trace exit = sent;
+  exit[0] = sent[2100];
+  sort_by_time(exit);
+  EXPECT_EQ(verify(exit).of(sent[0].block), "unknown");
+}
+
 TEST_F(OnlyCopies, Open_N580_NorAreTheyWithoutAnEntryIfTheyAreCloserThanTheHolds) {
   Trace input;
   for (int i = 0; i < 3000; ++i) input.push_back(made_up(kStart + i * 2 * kMillisecond, 1));
