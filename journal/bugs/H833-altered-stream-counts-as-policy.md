@@ -17,4 +17,8 @@ verify/recover/untie.cc makes each `kForgotten` the function's own packet. Fix: 
 
 **Test.** `Lookalikes.H833_*`, which fails without the fix. The script that first showed the bug passes, with and without `--control`. `Unchecked.H824_H833_*` checks the count; we did not run that one without the fix.
 
-**Left.** It was found with most such segments counted as policy. A tester (a model) then also shifted sequence numbers and ids, and got 23 `inject` and no `modify`. We have not repeated that, and it has no test.
+**Left.** It was found with most such segments counted as policy. A tester (a model) then also shifted sequence numbers and ids, and got 23 `inject` and no `modify`.
+We have repeated that: 11 to 23 `inject` of 400, by the segments' size, and 60 with no shift. All the other packets are unknown, and none is clean.
+We only read the cause. In files, each frame that has no tie puts 500 ms more of later packets inside the function, and is sought among them up to five times. That spends the budget.
+A larger budget would only move the limit. To end the search at a nearly equal packet could accuse an honest piece. We built neither.
+`tests/bugs/captures/altered_stream_untold.py --nat` is expected to fail.

@@ -1,6 +1,6 @@
 # K10: In capture files, what a link does to all its traffic's TTLs, marks or tags reads clean, and is only named as `not judged`.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** It was a stated limit of release 9bb1a7a.
@@ -30,4 +30,8 @@ A second developer (a model) [agrees](../test-reviews.md#limits-of-capture-files
 Nor need it doubt every routed capture: a router's TTL and link addresses can be accepted, and any other habit only if the user declares it. The live system works so, and calls another DSCP or VLAN `modify` even on a routed link.
 On d532ee2e a link that moved all of 1,000 packets to the lowest class of service got clean blocks and exit 0, in 5 of 5 runs. With `--json` only stderr tells of it.
 
-**Test of what is open.** `tests/bugs/captures/remarked_link_reads_clean.py`, which is expected to fail.
+**Second fix.** A habit of changing marks or tags, or of lowering the TTL by more than a live routed link may (7), is `not_captured` unless `--link-changes` declares it. `verify` names the word that is needed.
+
+**Its cost.** Captures whose marks or tags differ need the option, also where only the way of capturing differs. It holds for all links at once. A habit of changing addresses, padding or trailers needs no word, and is named as before.
+
+**Its test.** `Around.K10_*`, and `tests/bugs/captures/remarked_link_reads_clean.py`, which failed before. The older tests of habits now declare all three.

@@ -16,3 +16,6 @@ We think that the aligner ends the run at its marker and the verifier by its cou
 
 **Mended in part.** A run is now taken as found if one of the next 32 ends where the counts say, and no packet between its marker and its end has a copy. The aligner lets a run's surplus be the next run's. 300 seeds each of `random_holds.py` and `random_copies.py` accuse nobody and vouch for no harm.
 The test's share of clean packets first rose only to 12%: the next run's guess skipped the packet that had overtaken, and fitted by its own moved marker. Without that guess it is 57%, and the test asks for 90%. What loses the rest was not traced.
+
+**The rest, in part traced.** The test swaps every fourth pair, and a run has 512 packets, so a swap can move the marker of every run in a block. With every third, fifth or seventh pair swapped, 83%, 98% and 98% of the packets are clean, against 53% (one run each).
+By our reading, `FirstLinkWatch::settle_debts` then sees one packet owed for 900 ms. A link that holds one packet so long gives the same counts, so the doubt is needed unless the manifest says more of each run.

@@ -32,3 +32,5 @@ The witness now waits 260 s, which also covers a timer that is set from the TTL.
 
 **What is left.** A witness that has started knows no earlier fragments, and excuses any such error for 260 s. A later one is still `inject`. To excuse them for good would end that finding on every chain in the kernel, for a timer that no standard gives (RFC 791's is at most 255 s). We hold that a stated limit is right here, and a second model has yet to check it.
 `Errors.Open_N380_*` is expected to fail.
+
+**Why we think it a limit.** A witness that started at time T has the same input whether a later error answers a fragment from before T or is forged. So it must say the same of both. To say "unknown" at any time would let one restart excuse injections for good, and promise 4 lets a tap's trouble excuse only its own time.

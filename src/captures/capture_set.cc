@@ -223,7 +223,7 @@ void CaptureSet::check_envelopes(Stream<ManifestRun> manifest, Recording& record
       std::ignore = verify_recording(trial, [](const Verdict&) {});
     }
     LinkHabits habits = counter.take_habits();
-    habits.receivers.take_names_of(named_);
+    habits.declare(declared_);
     return habits;
   });
 }
@@ -268,7 +268,7 @@ LinkHabits CaptureSet::read_first(const CaptureInput& first, const std::vector<C
     }
     habits = std::move(originals_->link_habits);
     habits.read_again();
-    habits.receivers.take_names_of(named_);
+    habits.declare(declared_);
   }
   reconcilers_.clear();
   originals_.reset();

@@ -18,8 +18,8 @@ class CaptureSet {
   CaptureSet(const CaptureSet&) = delete;
   CaptureSet& operator=(const CaptureSet&) = delete;
 
-  // Links may send packets to this Ethernet address. Call it before open().
-  Status name_receiver(std::string_view address) { return named_.name(address); }
+  // Fill it in before open().
+  Declared& declared() { return declared_; }
 
   // Fills in the recording's entry and captures, which this must outlive. `captures` are as in Recording.
   // Fails, naming the cause, if two of them were made in ways that cannot be compared.
@@ -52,7 +52,7 @@ class CaptureSet {
   packet::Digester digester_;
   Identity identity_;
   std::optional<EntrySeal> seal_;
-  Receivers named_;
+  Declared declared_;
   std::map<std::string, Survey> surveys_;       // By name.
   std::map<std::string, CaptureInput> inputs_;  // The same, as their surveys left them.
   std::vector<std::string> names_;              // By point, as Originals numbers them.

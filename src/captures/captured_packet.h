@@ -27,6 +27,7 @@ struct LinkChange {
   std::array<uint32_t, 2> hosts{};            // It may depend on one of these too.
   uint64_t pair = 0;                          // Or on both the source and the destination.
   std::optional<Receivers::Choice> receiver;  // If the change is to that.
+  std::string_view needs;  // What the user must have declared, unless any router does this.
 };
 
 struct Uncovered;

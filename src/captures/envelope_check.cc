@@ -64,9 +64,7 @@ bool EnvelopeCheck::judge_changes(size_t all_but) {
   bool are_habits = true;
   for (auto change = changes_.begin(); count_habits_ && change != end; ++change) {
     if (!std::exchange(has_counted_, true)) habits_.learn(count_habits_());
-    const bool is_habit = habits_.is_habit(*change);
-    are_habits &= is_habit;
-    if (is_habit && !change->what.empty()) excuses_.add(0, 1, change->what);
+    are_habits &= habits_.explain(*change, excuses_);
   }
   changes_.erase(changes_.begin(), end);
   return are_habits;

@@ -85,11 +85,8 @@ std::optional<CapturedPacket> Reconciler::next() {
     CapturedPacket packet = std::move(ready_.front()).value_or(CapturedPacket());
     ready_.pop_front();
     ++given_;
-    for (const LinkChange& change : std::exchange(packet.changes, {})) {
-      const bool is_habit = originals_.link_habits.is_habit(change);
-      packet.doubtful |= !is_habit;
-      if (is_habit && !change.what.empty()) originals_.excuses.add(change.link, change.link + 1, change.what);
-    }
+    for (const LinkChange& change : std::exchange(packet.changes, {}))
+      packet.doubtful |= !originals_.link_habits.explain(change, originals_.excuses);
     if (!is_packet) continue;
     if (offset_) given_through_ = packet.clock + *offset_;
     return packet;

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "base/stages.h"
 #include "packet/bytes.h"
 
 namespace cw::verify {
@@ -28,6 +29,20 @@ constexpr std::array<std::string_view, kTrailer + 1> kChanges = {"another TTL",
                                                                  "other link headers",
                                                                  "other padding",
                                                                  "another trailer"};
+
+constexpr std::string_view kLongRoutes = "ttl";
+constexpr std::string_view kMarks = "marks";
+constexpr std::string_view kTags = "tags";
+
+// As on a live chain's routed link, a few routers and their addresses need no more saying.
+std::string_view needed_for(size_t field, const Uncovered& before, const Uncovered& after) {
+  if (field <= kTunnelTtl) {
+    const auto [low, high] = std::minmax(*before.values[field], *after.values[field]);
+    return high - low > kMostRouters ? kLongRoutes : "";
+  }
+  if (field <= kTunnelClass) return kMarks;
+  return field == kVlans || (field == kHeaders && before.labels != after.labels) ? kTags : "";
+}
 
 // What is counted of the choices that a link makes. A split is one more choice for a host that had one.
 enum Tally : uint8_t { kChoices, kConnections, kPairs, kSplits };
@@ -145,6 +160,15 @@ uint64_t Uncovered::hash() const {
   return hash_of(values, rests ? hash_of(rests->front().padding, rests->front().trailer) : 0);
 }
 
+Status Declared::add_change(std::string_view name) {
+  for (const std::string_view known : {kMarks, kTags, kLongRoutes}) {
+    if (name != known) continue;
+    changes.insert(known);
+    return {};
+  }
+  return fail(Code::kInvalid, "--link-changes '{}' is not {}, {} or {}", name, kMarks, kTags, kLongRoutes);
+}
+
 // A TTL is lowered by some number, which the other direction shows as a rise. A mark or a VLAN becomes some
 // other. The rest is rewritten or not, and what it becomes may differ from one connection to the next.
 void LinkHabits::note(size_t link, Tag tag, const Uncovered& before, const Uncovered& after,
@@ -158,7 +182,7 @@ void LinkHabits::note(size_t link, Tag tag, const Uncovered& before, const Uncov
   // Where the first capture shows no receiver, the sender tells the two directions apart.
   const Receivers::Choice receiver{hash_of(link, before.receiver != 0 ? before.receiver : after.sender),
                                    after.receiver, after.destination};
-  if (!links_counted_) receivers.count(receiver, before.receiver == after.receiver);
+  if (!links_counted_) receivers_.count(receiver, before.receiver == after.receiver);
   const auto note_field = [&](size_t field, std::optional<uint32_t> from, std::optional<uint32_t> to,
                               uint64_t given, uint64_t choice) {
     if (!from || !to) return;
@@ -184,7 +208,8 @@ void LinkHabits::note(size_t link, Tag tag, const Uncovered& before, const Uncov
                             {field == kReceiver ? after.destination : after.source,
                              field == kSender ? after.source : after.destination},
                             hash_of(after.source, after.destination),
-                            field == kReceiver && choice != 0 ? std::optional(receiver) : std::nullopt};
+                            field == kReceiver && choice != 0 ? std::optional(receiver) : std::nullopt,
+                            needed_for(field, before, after)};
     changes.push_back(change);
     count(how);
     count(change.exactly);
@@ -268,9 +293,16 @@ bool LinkHabits::is_usual_choice(const LinkChange& change) const {
                                                     value_of(of_pairs_, hash_of(change.given, change.pair))));
 }
 
+bool LinkHabits::explain(const LinkChange& change, Excuses& excuses) const {
+  if (!is_habit(change)) return false;
+  const std::string_view lacks = declared_.contains(change.needs) ? "" : change.needs;
+  if (!change.what.empty()) excuses.add(change.link, change.link + 1, change.what, lacks);
+  return lacks.empty();
+}
+
 bool LinkHabits::is_habit(const LinkChange& change) const {
-  if (change.receiver && receivers.is_named(*change.receiver)) return true;
-  if (change.receiver && !receivers.needs_no_name(*change.receiver)) return false;
+  if (change.receiver && receivers_.is_named(*change.receiver)) return true;
+  if (change.receiver && !receivers_.needs_no_name(*change.receiver)) return false;
   if (const auto results = results_.find(change.resettable);
       results != results_.end() && !results->second.vary)
     return true;

@@ -5,6 +5,7 @@
 
 #include "captures/captured_packet.h"
 #include "captures/dissection.h"
+#include "captures/excuses.h"
 
 namespace cw::verify {
 
@@ -52,8 +53,16 @@ struct Uncovered {
   bool operator==(const Uncovered&) const = default;
 };
 
+// What the user says of the links. A capture cannot show whether they are meant to do it.
+struct Declared {
+  Status add_change(std::string_view name);
+
+  Receivers receivers;
+  std::set<std::string_view> changes;
+};
+
 // What each link does to those parts. An honest one changes them too, so no change is a finding. But one that
-// is not the link's habit keeps its block from being clean.
+// is not the link's habit, or needs declaring and was not, keeps its block from being clean.
 class LinkHabits {
  public:
   // Counts a packet at the two ends of a link, and adds what differs to `changes`.
@@ -73,7 +82,13 @@ class LinkHabits {
   // every packet leaves the link with that value.
   bool is_habit(const LinkChange& change) const;
 
-  Receivers receivers;
+  // Whether its packet may be clean. Any habit is added to `excuses`.
+  bool explain(const LinkChange& change, Excuses& excuses) const;
+
+  void declare(const Declared& declared) {
+    receivers_.take_names_of(declared.receivers);
+    declared_ = declared.changes;
+  }
 
  private:
   using Counts = boost::unordered_flat_map<uint64_t, uint64_t>;
@@ -93,6 +108,8 @@ class LinkHabits {
   bool is_usual_choice(const LinkChange& change) const;
 
   boost::unordered_flat_map<uint64_t, Results> results_;
+  Receivers receivers_;
+  std::set<std::string_view> declared_;
   bool links_counted_ = false;
   Counts on_links_;
   Counts choices_;

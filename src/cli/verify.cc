@@ -7,6 +7,7 @@
 #include <regex>
 
 #include "base/permissions.h"
+#include "base/text.h"
 #include "base/verdict_text.h"
 #include "captures/capture.h"
 #include "captures/capture_set.h"
@@ -86,7 +87,12 @@ Status open_captures(const VerifyOptions& options, verify::CaptureSet& set, veri
   }
 
   for (const std::string& address : options.receivers) {
-    if (Status named = set.name_receiver(address); !named) return named;
+    if (Status named = set.declared().receivers.name(address); !named) return named;
+  }
+  for (const std::string& list : options.link_changes) {
+    for (const std::string_view name : split(list, ',')) {
+      if (Status added = set.declared().add_change(name); !added) return added;
+    }
   }
 
   paths->push_back(options.exit);
@@ -192,6 +198,8 @@ void add_verify(CLI::App& app) {
            "What a function may do: nat, normalize, reject, link_talk, trailer, retag or flush");
   add_list("--receiver", options->receivers, "MAC",
            "A next hop to which a link may send packets, if it has several");
+  add_list("--link-changes", options->link_changes, "WHAT[,WHAT]",
+           "What the links are meant to change: marks, tags, or ttl by more than 7");
   command.add_flag("--json", options->json, "One JSON object a line");
   command.footer(
       "Exits 1 on tampering, 2 on an error, 3 if no block is clean or some contents are unknown, else 0.");

@@ -21,7 +21,8 @@ struct VerifyOptions {
   std::vector<std::string> may_drop;
   std::vector<std::string> may_send;
   std::vector<std::string> receivers;
-  std::vector<std::string> allow;  // "NAME=WHAT[,WHAT]".
+  std::vector<std::string> link_changes;  // "WHAT[,WHAT]".
+  std::vector<std::string> allow;         // "NAME=WHAT[,WHAT]".
   bool json = false;
 };
 

@@ -296,5 +296,35 @@ TEST_F(Around, N2709_ANamedReceiverLetsNoStrangerPass) {
   EXPECT_EQ(verify(exit).of(sent[400].block), "unknown");
 }
 
+TEST_F(Around, K10_WhatALinkDoesToAllPacketsMustBeDeclared) {
+  const auto adding = [](size_t at, int more) {
+    return each([=](const Frame& frame) {
+      return lab::rewritten(frame, [&](Frame& bytes) { bytes[kIpAt + at] += more; });
+    });
+  };
+  const Trace sent = tag(call_traffic());
+  for (const std::string& entry : {path("tagged"), std::string()}) {
+    verify_options_.entry = entry;
+    for (const auto& [change, name] : {std::pair<Change, std::string>(adding(1, 4), "marks"),
+                                       {adding(1, 3), "marks"},
+                                       {adding(8, -8), "ttl"},
+                                       {header(12, 0, "81000028"), "tags"},
+                                       {header(12, 0, "81002000"), "tags"},
+                                       {wrapped(lab::Wrapping::kMpls), "tags"}}) {
+      verify_options_.link_changes = {name == "tags" ? "marks,ttl" : "tags"};
+      const Verified undeclared = verify(change(sent));
+      EXPECT_EQ(undeclared.exit_code, 3);
+      EXPECT_THAT(undeclared.blocks(Outcome::kClean), IsEmpty());
+      EXPECT_THAT(undeclared.excuses, testing::Contains(HasSubstr("--link-changes " + name)));
+      verify_options_.link_changes = {name};
+      EXPECT_EQ(verify(change(sent)).of(sent[kVictim].block), "clean");
+    }
+    verify_options_.link_changes = {};
+    EXPECT_EQ(verify(header(0, 6, "0200000000aa")(adding(8, -7)(sent))).of(sent[kVictim].block), "clean");
+  }
+  verify_options_.link_changes = {"dscp"};
+  EXPECT_THAT(verify(sent).error, HasSubstr("is not marks, tags or ttl"));
+}
+
 }  // namespace
 }  // namespace cw::test

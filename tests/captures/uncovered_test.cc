@@ -37,7 +37,9 @@ struct Routed {
 TEST(LinkHabits, AmongManyHostsOnlyAWholeHostMayHaveARareReceiver) {
   Routed routed(100'000);
   EXPECT_FALSE(routed.habits.is_habit(routed.whole_host)) << "N772: beside a next hop it may be a stranger.";
-  ASSERT_TRUE(routed.habits.receivers.name("02:00:00:00:00:02"));
+  Declared declared;
+  ASSERT_TRUE(declared.receivers.name("02:00:00:00:00:02"));
+  routed.habits.declare(declared);
   EXPECT_TRUE(routed.habits.is_habit(routed.whole_host));
   EXPECT_FALSE(routed.habits.is_habit(routed.odd_connection));
 }

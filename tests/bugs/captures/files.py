@@ -138,7 +138,7 @@ def tag(packets=None):
     return done
 
 
-def verify(*options, entry="tagged"):
+def verify(*options, entry="tagged", link_changes="marks,tags,ttl"):
     """Verifies the file `exit`."""
     return run(
         "verify",
@@ -148,6 +148,7 @@ def verify(*options, entry="tagged"):
         "--manifest",
         "manifest",
         *["--entry", entry] * bool(entry),
+        *["--link-changes", link_changes] * bool(link_changes),
         *options,
         "--json",
     )

@@ -3,7 +3,7 @@
 
 The live system calls that `modify`. Control: the link changes nothing.
 """
-# Open: K10
+# Fixed: K10
 import sys
 
 from files import checksum, main, paced, read_pcap, tag, text, udp, verify, write_pcap
@@ -20,7 +20,7 @@ def remarked(frame):
 def check():
     tag(paced([udp(n, text(n)) for n in range(1000)]))
     write_pcap("exit", [(time, frame if CONTROL else remarked(frame)) for time, frame in read_pcap("tagged")])
-    done = verify()
+    done = verify(link_changes=None)
     assert done.verdicts, done.err
     clean = sum(verdict["verdict"] == "clean" for verdict in done.verdicts)
     return bool(clean) != CONTROL, f"{done}; {clean} of {len(done.verdicts)} blocks are clean; {done.err}"
