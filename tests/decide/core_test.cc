@@ -49,6 +49,68 @@ TEST_F(Firewall, N1800_AReroutedCopyOfABlockedPacketIsNotCountedAgainAsADrop) {
   EXPECT_EQ(std::ranges::count_if(out.findings, is_about_the_copy), 1);
 }
 
+TEST_F(Firewall, N1201_ALoadedCoreWaitsForWhatASourceLoggedBeforeItLeft) {
+  core.join({3, 1}, kTick);
+  send(1, 2 * kSecond, 3);
+  add({3, 1}, packet(1, 2 * kSecond));
+  core.leave({3, 1}, 3 * kSecond);
+  reach(kSecond);
+  core = std::move(*Core::load(chain, core.now(), core.save()));
+  send(1, 2 * kSecond, 3);
+  reach(10 * kSecond);
+  add({3, 1}, packet(1, 2 * kSecond));
+  core.leave({3, 1}, 3 * kSecond);
+  reach(kForever);
+  EXPECT_EQ(out, Output());
+}
+
+TEST_F(Firewall, N1242_NoneOfSeveralCopiesHasTheFateOfALonePacket) {
+  for (const uint8_t point : {1, 3}) {
+    for (const Nanos apart : {Nanos{0}, 100 * kMillisecond}) {
+      core = Core(chain, 0);
+      out = {};
+      for (const Nanos at : {kSecond, kSecond + apart}) {
+        send(1, at, point);
+        add({point}, packet(1, at + 200 * kMillisecond, 0, Health::kSpoilt));
+      }
+      reach(kForever);
+      EXPECT_THAT(out.doubts,
+                  ElementsAre(Field(&Doubt::fate, Fate::kCopies), Field(&Doubt::fate, Fate::kCopies)));
+    }
+  }
+}
+
+TEST_F(Firewall, N1243_ADoubtKeepsItsLabelThroughTwoNewKeys) {
+  Sighting lost = packet(1, kSecond);
+  lost.label = kConnection;
+  add({0}, lost);
+  for (const Nanos at : {kSecond / 2, 2 * kSecond}) {
+    reach(at);
+    core.rename([](Names& names) { names.connection *= 2; });
+  }
+  reach(kForever);
+  EXPECT_THAT(out.doubts, ElementsAre(Field(&Doubt::packet, Packet{{0}, 0, kConnection})));
+}
+
+TEST_F(Firewall, N1404_APacketThatWasToldAsLedRoundTakesNoneOfAGapsCount) {
+  see({0, 3}, packet(1, kSecond));
+  send(2, kSecond + kTick, 1);
+  core.add({{1}, Gap::kRefused, 3 * kSecond, 3 * kSecond, 1});
+  reach(kForever);
+  EXPECT_THAT(out.findings, ElementsAre(Field(&Finding::kind, Kind::kReroute)));
+  EXPECT_THAT(out.sequels, IsEmpty());
+}
+
+TEST_F(Firewall, N1424_APacketEntersTheNextLinkUnderItsOwnConnection) {
+  send(1, kSecond, 2);
+  Sighting untied = packet(1, kSecond);
+  untied.left_as = std::exchange(untied.connection, kConnection + 1);
+  add({2}, untied);
+  add({3}, packet(2, kSecond));
+  reach(kForever);
+  EXPECT_THAT(out.findings, ElementsAre(Field(&Finding::kind, Kind::kModify)));
+}
+
 // Two functions that drop nothing.
 class TwoFunctions : public testing::Test {
  protected:

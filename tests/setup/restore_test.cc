@@ -3,12 +3,14 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <ranges>
 
 #include "net/certificate.h"
 #include "os/clock.h"
 #include "os/files.h"
 #include "os/temp_folder.h"
 #include "raft/layout.h"
+#include "raft/log.h"
 #include "raft/seed.h"
 #include "setup/founding.h"
 #include "setup/gateway_list.h"
@@ -156,6 +158,35 @@ TEST_F(RestoreTest, AStoreIsSetAsideOnlyByALaterCertificateAndNeverServesAnEarli
   EXPECT_TRUE(exists(data_.store("ledger-a") += fmt::format(".before-{}/CURRENT", stamp)));
   EXPECT_FALSE(exists(data_.seed("ledger-a")) || exists(data_.import("ledger-a", 0)));
   EXPECT_THAT(open_store(data_, "ledger-a", 0).error().message, HasSubstr("later restore"));
+}
+
+// The leader that applied it and said so is lost.
+TEST_F(RestoreTest, U47_KeepsAVerdictThatIsOnlyInOneFollowersLog) {
+  ledger::test::Ledger ledger;
+  ledger.write(ledger.claim_command(1, 1));
+  raft::pb::Entry confirmed;
+  confirmed.set_term(2);
+  confirmed.set_command(ledger.append_command({ledger::test::clean(0, 0)}).SerializeAsString());
+  for (const std::string& node : all_ | std::views::reverse) {
+    const auto store = open_store(data_, node, 0);
+    raft::Log log(**store, 1, {});
+    if (!log.load() || log.last() == 0) continue;
+    log.put(log.last() + 1, confirmed);
+    log.set_term(2);
+    ASSERT_TRUE((*store)->sync());
+    break;
+  }
+  const uint64_t stamp = restore_in_place()->restore.stamp();
+  int founders = 0;
+  for (const std::string& node : all_) {
+    const auto store = open_store(data_, node, stamp);
+    raft::Log log(**store, 1, {});
+    if (!log.load() || log.last() == 0) continue;
+    EXPECT_TRUE(log.read(1, log.last(), [&](raft::Index, const raft::pb::Entry& entry) {
+      founders += entry.command() == confirmed.command() ? 1 : 0;
+    }));
+  }
+  EXPECT_EQ(founders, 3);
 }
 
 TEST_F(RestoreTest, ABundleThatWasCopiedInPartFoundsNothingAndSetsNothingAside) {

@@ -156,6 +156,19 @@ bool Duties::covered(const Difference& difference) const {
                              [&](const PointLapse& lapse) { return covers(lapse, difference); });
 }
 
+// Counts cannot say which copy is missing, so a gap that any of them met may have taken it.
+bool Duties::covers_a_copy(const Difference& difference) const {
+  if (!has_copies(difference.flight)) return false;
+  for (size_t later = difference.flight.origin + 1; later < packets_.size() && difference.missing; ++later) {
+    Difference copy = difference;
+    copy.flight.time = packets_[later].time;
+    if (group_[later] == group_[difference.flight.origin] &&
+        copy.flight.time <= difference.flight.time + kLongestWait && covered(copy))
+      return true;
+  }
+  return covered(difference);
+}
+
 bool Duties::must_prove(const Difference& difference) const {
   const bool troubled = std::ranges::any_of(history_.events, is_trouble, &Event::deed);
   const bool firm = difference.cause == Cause::kDeed ||
@@ -170,7 +183,7 @@ bool Duties::must_prove(const Difference& difference) const {
       (difference.missing && half != nullptr ? *half : difference).flight.health == Health::kSpoilt;
   if (spoils && std::ranges::any_of(differences_, is_spoilt_copy)) return false;
   return firm && is_harm(difference) && difference.flight.pristine && !may_cancel(difference) &&
-         !may_be_unseen(difference) && !(has_copies(difference.flight) && covered(difference));
+         !may_be_unseen(difference) && !covers_a_copy(difference);
 }
 
 // The function kept it, and let nothing out from `from` to `to` after it came.
@@ -210,8 +223,14 @@ bool Duties::told_enough(std::span<const Difference* const> told) const {
       const auto alone = [&](const Difference& other) {
         return other.flight.id != each.flight.id || other.cause == Cause::kTap;
       };
-      const bool own_loss =
-          each.cause == Cause::kTap && !has_copies(each.flight) && std::ranges::all_of(differences_, alone);
+      // An unlogged packet passes for the altered form of a dropped one, which leaves its count to another.
+      const auto may_have_become_it = [&](const Difference* other) {
+        return other != nullptr && other->missing && !each.missing && other_half(*other) == nullptr &&
+               other->hop == each.hop && other->flight.connection == each.flight.connection;
+      };
+      const bool own_loss = each.cause == Cause::kTap && !has_copies(each.flight) &&
+                            std::ranges::all_of(differences_, alone) &&
+                            std::ranges::none_of(told, may_have_become_it);
       if (each.missing != missing || (!owed && !own_loss)) continue;
       bool paid = false;
       for (size_t index = 0; index < spent.size() && !paid; ++index) {

@@ -43,6 +43,7 @@ class Duties {
   const Difference* other_half(const Difference& difference) const;
   bool near_blindness(const Flight& flight, bool extra) const;
   bool may_be_unseen(const Difference& difference) const;
+  bool covers_a_copy(const Difference& difference) const;
   bool covers(const PointLapse& lapse, const Difference& difference) const;
   bool is_silent(const Difference& difference, Nanos from, Nanos to) const;
   bool touches_a_gap(size_t packet) const;

@@ -169,6 +169,13 @@ TEST(OneHistory, N1221_EachDeedAmongCopiesOrGapsIsToldInItsOwnBlock) {
   }
 }
 
+TEST(OneHistory, K41_NoFindingIsOwedThatAGapMayExplain) {
+  for (const std::string_view name : {"1.5.1.5.125.332", "5.2.0.0.141.173"}) {
+    Family::broken.clear();
+    check_by_name(name, true);
+  }
+}
+
 TEST(OneHistory, OnRequest) {
   const char* name = std::getenv("CW_HISTORY");
   if (name == nullptr) GTEST_SKIP() << "CW_HISTORY is not set";

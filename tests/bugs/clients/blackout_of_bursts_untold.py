@@ -3,6 +3,8 @@
 That is 200 packets in 34 s, so there must be a `blackout`. Control: the job runs every 25 s.
 """
 
+# Fixed: N892
+
 import time
 
 from harness import CONTROL, DROP, get, main, packet, send

@@ -92,6 +92,21 @@ TEST(Excuses, N2303_ALinkIsNamedByTheNatThatAPacketLeftThoughItNoLongerSelectsIt
   EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop firewall>ids", 1)));
 }
 
+TEST(Excuses, N1401_ALinksFindingIsNotNamedByWhatTheFunctionMadeOfAnotherPacket) {
+  PlayedChain chain(1, {"reject"});
+  chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
+    const bool redirects = hop == PlayedChain::kFirewall && datagram == PlayedChain::packet(1, 7);
+    if (redirects) chain.deliver(hop, PlayedChain::packet(1, 8));
+    return redirects || (hop == 2 && datagram == PlayedChain::packet(2, 7));
+  };
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth, 7); }, 10 * kMillisecond, kSecond);
+  ASSERT_EQ(chain.findings()["drop firewall>ids"], 1);
+  for (const Verdict& verdict : chain.saved().verdicts) {
+    for (const Finding& each : verdict.findings)
+      EXPECT_TRUE(each.where != "firewall>ids" || (each.connection && each.connection->dest_port == 7));
+  }
+}
+
 TEST(Excuses, N2305_AMirrorSpendsNoneOfAQueuesCount) {
   PlayedChain chain(1, {}, [](pb::Chain& settings) {
     settings.mutable_tagger()->add_queues("eth0");

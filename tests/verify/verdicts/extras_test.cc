@@ -87,6 +87,25 @@ TEST(Trailers, WithThePermissionEachIsCounted) {
   EXPECT_EQ(sum(chain, &Verdict::trailers), 1);
 }
 
+// The verifier goes on from the present, in the middle of a busy flow's block.
+TEST(Trailers, N1684_APoolCountsNoneOfAnotherFlowsAfterASkip) {
+  PlayedChain chain(1, {"trailer"});
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    if (hop == PlayedChain::kFirewall) chain.deliver(hop, with_trailer(datagram, 8));
+    return hop == PlayedChain::kFirewall;
+  };
+  chain.every(3100 * kMillisecond, 10 * kSecond, [&] {
+    chain.verifier->kill();
+    chain.saved().saved.checkpoint = "\3";
+    chain.verifier->start();
+  });
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth, nth % 500 == 400 ? nth : 7); },
+             500 * kMicrosecond, 12 * kSecond);
+  EXPECT_THAT(chain.findings(), IsEmpty());
+  EXPECT_GT(sum(chain, &Verdict::trailers), 0);
+  for (const Verdict& verdict : chain.saved().verdicts) EXPECT_LE(verdict.trailers, verdict.packets);
+}
+
 TEST(Trailers, ALinkMayNotChangeTheirBytes) {
   PlayedChain chain;
   play_trailer(chain, 8, PlayedChain::kLastLink, 8, 2);

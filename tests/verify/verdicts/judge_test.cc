@@ -4,12 +4,14 @@
 #include <gmock/gmock.h>
 
 #include "tap/tagger_settings.h"
+#include "verify/limits.h"
 
 namespace cw::verify {
 namespace {
 
 using testing::ElementsAre;
 using testing::Field;
+using Certainty = recover::SentRun::Certainty;
 
 class HomelessFindings : public testing::Test {
  protected:
@@ -27,8 +29,8 @@ class HomelessFindings : public testing::Test {
   }
 
   // The verdicts that have findings.
-  std::vector<Verdict> told(Round round) {
-    round.log = kLog;
+  std::vector<Verdict> told(Round round, LogId log = kLog) {
+    round.log = log;
     round.timed = true;
     round.last = round.open_from = kLast;
     assembler_.rounds().push_back(std::move(round));
@@ -46,6 +48,9 @@ class HomelessFindings : public testing::Test {
   }
 
   const Mark& mark() const { return judge_.mark(); }
+
+  Assembler& assembler() { return assembler_; }
+  Attribution& attribution() { return attribution_; }
 
   Strays strays{0, kCalledComplete};
 
@@ -88,6 +93,27 @@ TEST_F(Judging, N1420_TheMarkWaitsForTheCoreAtANewLog) {
   EXPECT_EQ(mark().next_block, 3);
   told({.new_log = true, .first_number = 7, .ended = kCalledComplete + kSecond});
   EXPECT_EQ(mark().next_block, 3);
+}
+
+TEST_F(Judging, N1421_ANewLogsMarkAllowsForTheClocksError) {
+  told({.new_log = true, .ended = kLast}, kLog + 1);
+  EXPECT_EQ(mark().last_time, kLast - kClockError);
+}
+
+TEST_F(Judging, N1244_ALostRunKeepsTheChainFromBeingCalledComplete) {
+  assembler().deal({.count = 1, .first = kLast, .last = kLast, .certainty = Certainty::kGuessed});
+  EXPECT_LE(assembler().oldest_last(), kLast);
+}
+
+TEST_F(Judging, N1422_ALostRunIsOfUnknownContentsToTheNextOwnerToo) {
+  assembler().deal({.count = 1, .first = kLast, .last = kLast, .certainty = Certainty::kGuessed});
+  Checkpoint saved;
+  attribution().save(saved, kLast, 0);
+  attribution().inherit(std::move(saved), kLast);
+  Block recovered;
+  recovered.origin = {0, kLast, 0};
+  attribution().finish(recovered, kLast);
+  EXPECT_TRUE(recovered.noted().spoil());
 }
 
 }  // namespace

@@ -132,6 +132,35 @@ TEST(NewKeys, ANewPermissionDoesNotFreeANatToStopOrToRedirect) {
   EXPECT_EQ(clean_after_a_new_permission(9), 0);
 }
 
+// The connection pauses across a new permission, and the firewall then shifts it by `shift`.
+bool is_vouched_for_after_a_new_permission(uint32_t shift) {
+  PlayedChain chain(1, {"normalize"});
+  Random random(1);
+  uint32_t nth = 0;
+  chain.play = [&](size_t hop, const PlayedChain::Datagram&) {
+    if (hop == PlayedChain::kFirewall) chain.deliver(hop, segment(nth, nth < 5 ? kShift : shift));
+    return hop == PlayedChain::kFirewall;
+  };
+  for (; nth < 5; ++nth) {
+    chain.send(segment(nth));
+    chain.world.run_for(100 * kMillisecond);
+  }
+  chain.allow("reject");
+  chain.rotate_key(random);
+  chain.world.run_for(40 * kSecond);
+  const Nanos sent = chain.tap(0).steady_wall();
+  chain.send(segment(nth));
+  EXPECT_TRUE(chain.findings().empty() || shift != kShift);
+  const Verdict block = chain.block_of(80, sent);
+  return block.outcome == Outcome::kClean || block.intact;
+}
+
+TEST(NewKeys, U47_ANewPermissionDoesNotFreeAFirewallToShiftByAnotherOffset) {
+  EXPECT_TRUE(is_vouched_for_after_a_new_permission(kShift));
+  EXPECT_FALSE(is_vouched_for_after_a_new_permission(kShift + 100));
+  EXPECT_FALSE(is_vouched_for_after_a_new_permission(0));
+}
+
 TEST(NewKeys, N752_SoIsOneThatOtherPacketsOvertake) {
   Download slow{.may_drop = true,
                 .delay = 700 * kMillisecond,
