@@ -237,7 +237,10 @@ void Counter::expire(Copies& copies, Limits limits, Nanos bound, bool is_watched
 
 // A function that only works off a backlog is as good as silent: what it still holds was not blocked.
 bool Counter::was_silent_on(const Copies::Entry& entry) const {
-  return last_exit_ < entry.lo || (last_slow_exit_ >= entry.lo && newest_left_ <= entry.hi);
+  // Bounds that are wider than runs and clocks make them are those of a packet that its tap held.
+  constexpr Nanos kWidestBounds = 600 * kMillisecond;
+  const Nanos given = std::max(entry.lo, entry.hi - kWidestBounds);
+  return last_exit_ < given || (last_slow_exit_ >= entry.lo && newest_left_ <= entry.hi);
 }
 
 // A function that may drop owes nothing. An entry with no cut rests on every exit that may have been it.

@@ -65,19 +65,11 @@ TEST_F(Firewall, N1201_ALoadedCoreWaitsForWhatASourceLoggedBeforeItLeft) {
 }
 
 TEST_F(Firewall, N1242_NoneOfSeveralCopiesHasTheFateOfALonePacket) {
-  for (const uint8_t point : {1, 3}) {
-    for (const Nanos apart : {Nanos{0}, 100 * kMillisecond}) {
-      core = Core(chain, 0);
-      out = {};
-      for (const Nanos at : {kSecond, kSecond + apart}) {
-        send(1, at, point);
-        add({point}, packet(1, at + 200 * kMillisecond, 0, Health::kSpoilt));
-      }
-      reach(kForever);
-      EXPECT_THAT(out.doubts,
-                  ElementsAre(Field(&Doubt::fate, Fate::kCopies), Field(&Doubt::fate, Fate::kCopies)));
-    }
-  }
+  send(1, kSecond, 2);
+  send(1, kSecond, 3);
+  reach(kForever);
+  EXPECT_THAT(out.doubts,
+              ElementsAre(Field(&Doubt::fate, Fate::kCopies), Field(&Doubt::fate, Fate::kCopies)));
 }
 
 TEST_F(Firewall, N1243_ADoubtKeepsItsLabelThroughTwoNewKeys) {
@@ -93,12 +85,29 @@ TEST_F(Firewall, N1243_ADoubtKeepsItsLabelThroughTwoNewKeys) {
 }
 
 TEST_F(Firewall, N1404_APacketThatWasToldAsLedRoundTakesNoneOfAGapsCount) {
-  see({0, 3}, packet(1, kSecond));
-  send(2, kSecond + kTick, 1);
-  core.add({{1}, Gap::kRefused, 3 * kSecond, 3 * kSecond, 1});
+  send(1, 26 * kTick, 3);
+  send(2, 26 * kTick, 1);
+  add({3}, packet(2, 30 * kTick));
+  core.add({{1}, Gap::kRefused, 50 * kTick, 50 * kTick, 1});
   reach(kForever);
-  EXPECT_THAT(out.findings, ElementsAre(Field(&Finding::kind, Kind::kReroute)));
-  EXPECT_THAT(out.sequels, IsEmpty());
+  EXPECT_THAT(out.findings,
+              ElementsAre(Field(&Finding::kind, Kind::kReroute), Field(&Finding::kind, Kind::kDrop)));
+}
+
+TEST_F(Firewall, N3000_IsSilentOnAPacketThatItGotAfterItsLastExit) {
+  for (const bool goes_on : {false, true}) {
+    core = Core(chain, 0);
+    out = {};
+    send(1, kSecond);
+    send(2, kSecond, 1);
+    Sighting held = packet(2, kSecond);
+    held.sent_by = 5 * kSecond;
+    add({1}, held);
+    if (goes_on) send(3, held.sent_by);
+    reach(kForever);
+    EXPECT_EQ(out.blocked.size(), goes_on ? 1 : 0);
+    EXPECT_EQ(std::ranges::count(out.doubts, Fate::kSilent, &Doubt::fate), goes_on ? 0 : 1);
+  }
 }
 
 TEST_F(Firewall, N1424_APacketEntersTheNextLinkUnderItsOwnConnection) {

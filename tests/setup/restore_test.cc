@@ -182,7 +182,7 @@ TEST_F(RestoreTest, U47_KeepsAVerdictThatIsOnlyInOneFollowersLog) {
     const auto store = open_store(data_, node, stamp);
     raft::Log log(**store, 1, {});
     if (!log.load() || log.last() == 0) continue;
-    EXPECT_TRUE(log.read(1, log.last(), [&](raft::Index, const raft::pb::Entry& entry) {
+    EXPECT_TRUE(log.read(log.base() + 1, log.last(), [&](raft::Index, const raft::pb::Entry& entry) {
       founders += entry.command() == confirmed.command() ? 1 : 0;
     }));
   }

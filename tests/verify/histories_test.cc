@@ -4,6 +4,7 @@
 // replaced at each moment. CW_HISTORIES=N takes N times as many, and from
 // 200 on takes every pair. CW_HISTORY=<name> plays one history, by the name that a failure gives.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -173,6 +174,21 @@ TEST(OneHistory, K41_NoFindingIsOwedThatAGapMayExplain) {
   for (const std::string_view name : {"1.5.1.5.125.332", "5.2.0.0.141.173"}) {
     Family::broken.clear();
     check_by_name(name, true);
+  }
+}
+
+TEST(OneHistory, N3000_AFunctionThatIsSilentAfterAStallIsNotVouchedFor) {
+  for (const std::string_view name : {"5.8.2.16.357", "0.1.0.7.115.211"}) {
+    Family::broken.clear();
+    check_by_name(name, true);
+  }
+}
+
+TEST(OneHistory, Open_K41_TheReferenceAgreesOnThreeEvents) {
+  for (const std::string_view name : {"2.6.1.5.188.324", "5.11.0.1.204.336", "6.1.0.67.76.235",
+                                      "6.4.0.17.128.353", "3.4.0.86.183.346", "0.6.0.54.90.196"}) {
+    Family::broken.clear();
+    EXPECT_NONFATAL_FAILURE(check_by_name(name, false), "finding");
   }
 }
 

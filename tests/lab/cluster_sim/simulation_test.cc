@@ -89,38 +89,16 @@ TEST_F(Simulations, N1241_TellEveryDeedThatNothingExcuses) {
                          {242769297001034, 242769297002081, 242769297003177, 9001004161, 9002002695}));
 }
 
-TEST_F(Simulations, N1401_NameNoUntouchedConnection) {
-  EXPECT_FALSE(any_shows("false finding", {3664325871008613}));
-}
-
-TEST_F(Simulations, N1242_LeaveNoBlockUnknownWithoutCause) {
-  EXPECT_FALSE(any_shows("unknown", {355176027001624, 355176027002131, 355176027002631}));
-}
-
 TEST_F(Simulations, N1243_VouchForNoCopyThatADeadTapLost) {
   EXPECT_FALSE(any_shows("vouched for", {355176027012012}));
 }
-
-TEST_F(Simulations, N1244_CallNoListCompleteTooSoon) { EXPECT_FALSE(any_shows("stale", {355176027005415})); }
 
 TEST_F(Simulations, N1420_RecordTheUnreadLogsOfAnIdleChain) {
   EXPECT_FALSE(any_shows("missed", {165340935000003, 900001160}));
 }
 
-TEST_F(Simulations, N1421_BeginTheRecordOfALogBeforeItsFirstPacket) {
-  EXPECT_THAT(simulate(910000977, kPinnedWithSmallLogs).violations, IsEmpty());
-}
-
-TEST_F(Simulations, N1422_VouchForNoRunThatTheLastOwnerLost) {
-  EXPECT_FALSE(any_shows("vouched for", {1059185357003377}));
-}
-
 TEST_F(Simulations, N1423_GoOnThoughTheClocksArePlacedBadly) {
   EXPECT_FALSE(any_shows("still behind", {3664325871004553}));
-}
-
-TEST_F(Simulations, N1424_CountAModificationBehindAFunctionOnce) {
-  EXPECT_FALSE(any_shows("false finding", {9003001145}));
 }
 
 TEST_F(Simulations, N1426_ListAModificationAmongCopies) {

@@ -1,6 +1,7 @@
 // Trouble in one place costs no finding, and no finding's name, in another.
 #include <gtest/gtest-spi.h>
 
+#include "lab/traffic/packet_builder.h"
 #include "lab/traffic/rewrite.h"
 #include "tests/verify/verdicts/played_chain.h"
 
@@ -133,6 +134,23 @@ TEST(Excuses, Open_U17_ARoutedLinkMaySetAnotherDscp) {
     return hop == 0;
   };
   chain.send(PlayedChain::packet(1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chain.findings(), testing::IsEmpty()), "modify");
+}
+
+TEST(Excuses, Open_U17_ABridgeMayStripDirtyPadding) {
+  PlayedChain chain;
+  const Frame frame =
+      build_frame({.connection = make_connection(packet::kTcp, "10.0.0.1", 9, "10.0.0.2", 80)});
+  PlayedChain::Datagram bare(packet::kVxlanSize + kIpAt + 40);
+  packet::write_vxlan(bare.data(), 1);
+  std::copy_n(frame.begin(), kIpAt + 40, bare.begin() + packet::kVxlanSize);
+  PlayedChain::Datagram padded = bare;
+  padded.resize(packet::kVxlanSize + 60, 1);
+  chain.play = [&](size_t hop, const PlayedChain::Datagram&) {
+    chain.deliver(hop, bare);
+    return true;
+  };
+  chain.send(padded);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chain.findings(), testing::IsEmpty()), "modify");
 }
 

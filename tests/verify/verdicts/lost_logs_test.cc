@@ -1,4 +1,6 @@
 // What is said of a time whose log is lost, even if no other log shows a packet in it.
+#include <gtest/gtest-spi.h>
+
 #include "lab/check/findings.h"
 #include "tests/verify/verdicts/expect.h"
 #include "tests/verify/verdicts/played_chain.h"
@@ -110,18 +112,31 @@ TEST_F(RecordOnAnIdleChain, IsNotNeededAfterANewKey) {
 }
 
 // The verifier is down for 8 s, in which every tap restarts and the tagger's wall clock steps.
-Verdict record_after_a_power_cut(Nanos step, Nanos& cut_at) {
+Verdict record_after_a_power_cut(Nanos step, Nanos& cut_at, Nanos verifiers_step = 0) {
   Rig rig({.rate = 200});
   rig.run_traffic(12 * kSecond);
   cut_at = rig.tap(0).wall();
   rig.verifier().kill();
   rig.run_traffic(8 * kSecond);
   rig.tap(0).step_wall(step);
+  rig.verifier().step_wall(verifiers_step);
   for (size_t place = 0; place <= 4; ++place) rig.tap(place).restart();
   rig.verifier().start();
   rig.run_traffic(5 * kSecond);
   const auto record = std::ranges::find_if(rig.verdicts(), &Verdict::open_ended);
   return record == rig.verdicts().end() ? Verdict() : *record;
+}
+
+// The rig's ledger cannot say how old the mark is, like one that was down too.
+TEST(RecordAfterAPowerCut, Open_N851_CoversTheLostTimeThoughEveryClockWentBack) {
+  constexpr Nanos kStep = -30 * kSecond;
+  Nanos cut_at = 0;
+  const Verdict record = record_after_a_power_cut(kStep, cut_at, kStep);
+  ASSERT_TRUE(record.open_ended);
+  const auto covers = [&](Nanos from) {
+    return record.first_time <= from && from + 8 * kSecond <= record.last_time;
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(covers(cut_at) || covers(cut_at + kStep)), "covers");
 }
 
 TEST(RecordAfterAPowerCut, CoversTheLostTimeByBothClocksAndLittleMore) {
