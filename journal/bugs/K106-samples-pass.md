@@ -19,6 +19,23 @@ Class: TEST
 | 8005527, 8005884 | An injection is not told. Not traced. |
 | 8000974, 8003811, 8006164 | [K57](K57-unknown-or-behind-after-faults.md) |
 
-The histories were not run.
+For the histories see [K41](K41-copies-and-a-second-event.md).
+
+**Pinned seeds.** A developer (a model) took out each fix that named no other test, one at a time. Only two of the eleven were still shown by their seeds.
+
+| Fix | Its seeds, without it | Direct test, which fails without it |
+|---|---|---|
+| N1243 | Fail | `Firewall.N1243_*` |
+| N1404, first cause | Fail | None |
+| N1404, second cause | Pass | `Firewall.N1404_*` |
+| N1404, third cause | Pass | None. 48 played stories of a witness paused across two keys gave no finding, with the fix or without. |
+| N1242, N1424 | Pass, so removed | `Firewall.*` |
+| N1244, N1421, N1422 | Pass, so removed | `Judging.*` |
+| N1401 | Pass, so removed | `Excuses.N1401_*` |
+
+N1243's old code is gone, so its labels were made to be renamed as tags are. Our hand-made cases for N1242 and N1404 passed without the fixes.
+The present ones are the shortest of 60,000 random small logs whose answers differed.
+
+**Left.** N1404's third cause. The seeds of K39, N1240 and the keepalive's replay were not tried, since a whole design and no one line mended them. Nor were the seeds of other fixes.
 
 **Test.** None of its own. `simulate --seeds 20000` and `CW_HISTORIES=10 build/verify_tests` show it, and take too long for CI.

@@ -1,4 +1,4 @@
-# K41: Two small histories still fail the reference, each with a deed that has no finding of its own.
+# K41: Six of 534,000 small histories fail the reference: among three events, a deed has no finding of its own, or has it under another kind or in a stray.
 
 Status: open
 Class: TEST
@@ -19,4 +19,18 @@ of unknown contents without cause.
 
 **Reopened.** This entry was "Among identical packets, tampering that meets a second event is rarely told twice or wrongly, or otherwise after a change of verifier", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: Two small histories still fail the reference, each with a deed that has no finding of its own. The journal blames the reference, which was left. Nothing harmed is vouched for.
 
-**Since.** Both still fail: `CW_HISTORY=1.5.1.5.125.332 build/verify_tests --gtest_filter=OneHistory.OnRequest`, and `5.2.0.0.141.173`.
+**Those two** now pass (`OneHistory.K41_*`). A developer (a model) gave the reference two rules, which no reviewer has checked:
+
+- An unlogged packet may pass for the altered form of a dropped one of its connection. If that drop is told, the gap's count is free for another extra packet.
+- A missing copy is excused by a gap that a later copy met, if that was sent while the first was still awaited. The requirements excuse copies without a bound.
+
+**A new run** of `CW_HISTORIES=10` then failed 8 of 534,364 histories. Two were [N3000](N3000-silent-after-a-stall.md). These six have three events each. They were read, and not traced:
+
+| Histories | What |
+|---|---|
+| `2.6.1.5.188.324`, `5.11.0.1.204.336` | One copy is dropped, and another is led round a function and later unlogged. Only the reroute is told. |
+| `6.1.0.67.76.235`, `6.4.0.17.128.353` | A function replays a copy 6 to 8 s after its witness was blind. It reads `late_or_injected`, which the reference does not know. |
+| `3.4.0.86.183.346` | Among copies and a stall, a deed reads `drop` with no other reading. |
+| `0.6.0.54.90.196` | Two deeds on one packet are told in a stray. Its block is `tampered` for a third. |
+
+**Test of what is open.** `OneHistory.Open_K41_*`.

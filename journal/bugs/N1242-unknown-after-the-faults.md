@@ -9,4 +9,4 @@ Class: CAUTIOUS
 
 **Cause and fix.** One of several copies got the fate of a lone missing packet, and so `no_evidence`. It now reads `identical_copies`. See [sweeping seeds](../sweeping-seeds.md).
 
-**Test.** `Simulations.N1242_LeaveNoBlockUnknownWithoutCause`.
+**Test.** `Firewall.N1242_*`. The pinned seeds no longer played the bug ([K106](K106-samples-pass.md)).

@@ -13,4 +13,4 @@ Two renamings then took its tag to the third. A flag was to keep tags from being
 
 **Fix.** The tag by which a packet was dealt into its block is a label that the core hands back and never renames. The flag and the renaming of fates are gone.
 
-**Test.** `Simulations.N1243_VouchForNoCopyThatADeadTapLost`.
+**Test.** `Simulations.N1243_VouchForNoCopyThatADeadTapLost`, and `Firewall.N1243_*`.

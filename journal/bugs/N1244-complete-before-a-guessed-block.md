@@ -11,4 +11,4 @@ Class: WRONG
 
 **Fix.** It counts such a pool too.
 
-**Test.** `Simulations.N1244_CallNoListCompleteTooSoon`.
+**Test.** `Judging.N1244_*`. The pinned seeds no longer played the bug ([K106](K106-samples-pass.md)).

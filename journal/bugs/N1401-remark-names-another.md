@@ -9,4 +9,4 @@ Class: WRONG
 
 **Fix.** It serves only findings at that function.
 
-**Test.** `Simulations.N1401_NameNoUntouchedConnection`.
+**Test.** `Excuses.N1401_*`. The pinned seeds no longer played the bug ([K106](K106-samples-pass.md)).

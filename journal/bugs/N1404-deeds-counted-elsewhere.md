@@ -11,4 +11,4 @@ Class: WRONG
 | A packet that had been told as led round took a gap's count, so the tap's own loss read `drop`. | It takes none. |
 | A witness was paused across two new keys. The gap for the early renaming ended when its last packets under the old key came, and not when it passed them on. Its function was accused of 84 injections. | The gap counts the stall. |
 
-**Test.** `Simulations.N1404_*`.
+**Test.** `Simulations.N1404_*` for the first cause, and `Firewall.N1404_*` for the second. The third has none ([K106](K106-samples-pass.md)).

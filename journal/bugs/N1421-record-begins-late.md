@@ -9,4 +9,4 @@ Class: LOSS
 
 **Fix.** It is dated 100 ms earlier, as an idle chain's mark is.
 
-**Test.** `Simulations.N1421_BeginTheRecordOfALogBeforeItsFirstPacket`.
+**Test.** `Judging.N1421_*`. The pinned seeds no longer played the bug ([K106](K106-samples-pass.md)).

@@ -10,4 +10,4 @@ The new owner recovered the run, so the counts were right, but did not give it t
 
 **Fix.** A checkpoint makes all open blocks up to the last lost run `no_evidence`.
 
-**Test.** `Simulations.N1422_VouchForNoRunThatTheLastOwnerLost`.
+**Test.** `Judging.N1422_*`. The pinned seeds no longer played the bug ([K106](K106-samples-pass.md)).

@@ -10,4 +10,4 @@ The taps were passive, so we think that the witness logged its exit before its e
 
 **Fix.** A sighting keeps its own connection too, and enters the hop below under that.
 
-**Test.** `Simulations.N1424_CountAModificationBehindAFunctionOnce`.
+**Test.** `Firewall.N1424_*`. The pinned seeds no longer played the bug ([K106](K106-samples-pass.md)).

@@ -11,7 +11,7 @@ A reviewer (a model) found that the first fix left `policy_sends`. It also left 
 
 **Fix.** A block that was dealt more packets than its tagger counted tells none of these counts. A sound pool still counts the sends that are of no flow, so those may exceed its packets.
 
-**Test.** `SkippedLog.N1684_*`. None has trailers.
+**Test.** `SkippedLog.N1684_*` and `Trailers.N1684_*`.
 
 **Reopened.** This entry was "after a lost log, a pool's block counted another flow's policy drops", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A pool's block may count more policy sends than it has packets.
 

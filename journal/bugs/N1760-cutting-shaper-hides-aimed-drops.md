@@ -19,6 +19,9 @@ of a merged frame. The other counts are then left for any drop of that time.
 
 **Reopened.** This entry was "a shaper that cuts merged frames hides aimed drops as congestion", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: Aimed drops pass for congestion, up to what the queue lost of other traffic, and are then not pushed by default. Since the fix, a queue that drops merged frames whole leaves honest congestion as `drop`.
 
-Nothing more was tried.
+Nothing more was built. A developer (a model) weighed two ways:
+
+- Let one count explain a whole merged frame again. Each count for other traffic would then hide a frame's worth of aimed drops, so the first half gets worse.
+- Have the tap name the frames that its queue drops. That would mend both halves. It needs a new kernel program, on a tracepoint of the whole host, and a new kind of record.
 
 **Test of what is open.** `QueueLossesTest.Open_N1760_*`, for merged frames.

@@ -19,6 +19,8 @@ If the ledger was down too, the record's dates may still be short, but they are 
 
 **Reopened.** This entry was "if the verifiers' clocks go back with the tagger's in a power cut, the record of the lost log covers none of its blocks", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: If all clocks step back while the ledger is down too, a lost log's record may be dated too short.
 
+**Test of what is open.** `RecordAfterAPowerCut.Open_N851_*`.
+
 **Why no fix is possible,** by a developer (a model). No reviewer has checked this.
 
 Take two histories that agree until the ledger and the verifiers stop, at the date T. In the first the taps stop then too, and all start again 10 s later.

@@ -20,4 +20,4 @@ missing incident, whose blocks still count the blocked packets rightly. Left to 
 **Second fix.** That was built. A short burst is set aside at a pause, and forgotten at any pass or gap. A later burst of the same function is joined to it only once it is over and too short by itself, so a real
 outage is still told with its own times, and a pass that is listed late has had its say.
 
-**Test.** `NewBlackouts.*`. `tests/bugs/clients/blackout_of_bursts_untold.py` takes over a minute, so CI does not run it.
+**Test.** `NewBlackouts.*`, and `tests/bugs/clients/blackout_of_bursts_untold.py`.

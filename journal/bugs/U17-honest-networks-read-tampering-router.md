@@ -9,6 +9,7 @@ Honest networks read as tampering: a router's own ICMP error, a DSCP change on a
 
 **How to see it.** no test; traceroute over a `routed` link
 
-Nothing was tried. Each case needs a setting that says what the link or function may do.
+Nothing was tried. Each case needs a setting that says what the link or function may do. A developer (a model) weighed letting `routed` cover DSCP, and did not build it:
+every routed link could then demote a tenant's calls with no finding, which the manual says is caught.
 
-**Test of what is open.** `Excuses.Open_U17_*`, for DSCP.
+**Test of what is open.** `Excuses.Open_U17_*`, for DSCP and padding.

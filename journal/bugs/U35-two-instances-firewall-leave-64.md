@@ -7,6 +7,4 @@ Class: CAUTIOUS
 
 Two instances of a firewall leave 64% clean at 100 packets/s, and a proxy's chain 97 to 99%. The first cause is guessed.
 
-**How to see it.** no test that fails
-
-**Test.** None yet.
+**Test.** `Instances.Open_U35_*`, for the firewalls.
