@@ -301,6 +301,8 @@ TEST_P(SlowCpuGatesTest, N2581_ALateCpuKeepsTheQueueThatAnotherJoins) {
 // A veth's ring is emptied by the CPU that first added to it. With no hold, that is always the sender's.
 TEST_P(SlowCpuGatesTest, H414_N2320_NoCpuOverfillsARingThatTheEndOfASpellHasLeftToAnother) {
   if (CPU_COUNT(&all_cpus) < 2) GTEST_SKIP() << "it needs two CPUs";
+  // The bridge's own reports would hand the ring to the slow CPU too.
+  OwnNetwork::run("sysctl -qw net.ipv4.igmp_link_local_mcast_reports=0");
   add_bridge_and_cable();
   OwnNetwork::run("ethtool -K c tso off tx-udp-segmentation off >/dev/null && ethtool -K d gro on");
   start({{1, {}}});

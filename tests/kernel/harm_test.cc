@@ -375,13 +375,16 @@ TEST_P(TrainTest, Open_U23_SoDoesOneWhoseConnectionHasJustChangedItsCpu) {
   pb::Chain settings = chain_at("t", 2);
   settings.set_carries(pb::CARRIES_NONE);
   watcher->set_chain(settings);
-  send({1, 2});
-  watcher->gates()->set_schedule(1, kLong);
-  send_until_one_waits();
-  const uint64_t held = stats().held;
-  move_to(other_cpu());
-  send({1, 2});
-  wait_until([&] { return read_at.size() == sent; });
+  uint64_t held = 0;
+  for (int round = 0; round < 20 && stats().held == held && stats().flushes == 0; ++round) {
+    send({1, 2});
+    watcher->gates()->set_schedule(1, kLong);
+    send_until_one_waits();
+    held = stats().held;
+    move_to(other_cpu());
+    send({1, 2});
+    wait_until([&] { return read_at.size() == sent; });
+  }
   if (stats().held == held && stats().flushes == 0) GTEST_SKIP() << "the train missed the spell";
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stats().held, held), "");
 }
