@@ -37,6 +37,8 @@ class Builder {
         const std::string name = fmt::format("{}-{}", role_name(role), number);
         const std::string server = shape.hosts.size() == 1 ? name : "";
         add_node(name, role, host % hosts, server);
+        if (role == Role::kGateway && number == shape.tls_gateway)
+          plan_.settings.nodes.back().listen = "0.0.0.0";
         if (role == Role::kLedger && number <= shape.spares)
           add_node(fmt::format("spare-{}", number), Role::kVerifier, host % hosts, server);
         ++host;

@@ -36,7 +36,8 @@ struct Shape {
   size_t pooled_verifiers = 0;  // If 0, each server has a verifier of its own.
   size_t ledgers = 5;
   size_t gateways = 1;
-  uint32_t groups = 0;  // 0 leaves it to the product.
+  size_t tls_gateway = 0;  // The number of one that listens on all addresses, and so speaks HTTPS.
+  uint32_t groups = 0;     // 0 leaves it to the product.
   uint32_t replicas = 5;
 
   // The first hosts hold the ledgers, gateways and pooled verifiers. This many of them hold no server.

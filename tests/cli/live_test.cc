@@ -39,10 +39,11 @@ int run_python(std::string script) {
   return status;
 }
 
-void run_check(const std::string& script) {
+void run_check(const std::string& script, size_t tls_gateway = 0) {
   const io::TempFolder folder;
   const auto data = folder.path() / "data";
-  const auto testbed = Testbed::start_local({.ledgers = 3, .gateways = 2, .replicas = 3}, workload(), data);
+  const auto testbed = Testbed::start_local(
+      {.ledgers = 3, .gateways = 2, .tls_gateway = tls_gateway, .replicas = 3}, workload(), data);
   ASSERT_TRUE(testbed) << testbed.error().message;
   Plan& plan = (*testbed)->plan();
   write_script(plan);
@@ -67,7 +68,7 @@ void run_check(const std::string& script) {
 
 TEST(LiveCluster, AnswersAsItsOpenApiFileSays) { run_check("openapi_check.py"); }
 TEST(LiveCluster, IsReadByTheTenantsCommands) { run_check("commands_check.py"); }
-TEST(LiveCluster, LetsUsersSignInAtTheirProvider) { run_check("sign_in_check.py"); }
+TEST(LiveCluster, LetsUsersSignInAtTheirProvider) { run_check("sign_in_check.py", 2); }
 TEST(LiveCluster, IsShownByTheWebPage) { run_check("page_check.py"); }
 
 TEST(ScriptedGateway, IsNotOverstatedByTheCommands) {

@@ -1,4 +1,4 @@
-"""Signs in to the page in Chromium, at a real OpenID provider."""
+"""Signs in to the page in Chromium, over HTTPS, at a real OpenID provider."""
 
 import json
 import os
@@ -23,7 +23,7 @@ def run(*words, token=TOKEN):
 
 
 class SignIn(Browser):
-    url = URLS[0]
+    url = URLS[1]
 
     def start_provider(self):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
@@ -40,8 +40,10 @@ class SignIn(Browser):
         self.enter("tenant", TENANT)
 
     def test_only_granted_users_get_in_and_only_while_the_settings_stand(self):
+        self.assertRegex(self.url, "^https:")
         self.resize(1000, 600)
         self.browser.execute_cdp_cmd("Security.setIgnoreCertificateErrors", {"ignore": True})
+        self.browser.get(self.url)
         setting = ["sign-in", "set", self.start_provider(), "page", "--secret-file", self.folder / "secret"]
         setting += ["--grant", "respond:groups=security", "admin:email=boss@example.org"]
         (self.folder / "secret").write_bytes(b"\xef\xbb\xbfa secret:+/%\r\n")
@@ -64,7 +66,7 @@ class SignIn(Browser):
         self.assertNotIn("code", self.browser.current_url)
         token = self.browser.execute_script("return sessionStorage.getItem('token')")
         self.assertIn("user 'ann@example.org' has 'respond'", run("key", "list", token=token))
-        self.assertIn("calls", run("chains", "--gateway", URLS[1], token=token))
+        self.assertIn("calls", run("chains", "--gateway", URLS[0], token=token))
         for at in range(0, len(token), 7):
             with send("GET", "/v1/chains", token=token[:at] + "01"[token[at] == "0"] + token[at + 1:]) as answer:
                 self.assertEqual(answer.status, 401)
