@@ -9,6 +9,7 @@ from typing import TypeVar
 
 from blocks import CLOCK_SLACK_S, LONGEST_BLOCK_S, Block, Layout
 from check_reads import is_steady
+from readers import Json
 from record import Packet, Record, connection_of, seconds
 from tally import Tally
 from topology import FUNCTIONS, STATIONS, Chain
@@ -28,6 +29,12 @@ SHADOW_S = 3.0  # deciding.md
 MEMORY_S = 36.0  # deciding.md: how long a missing or extra packet is remembered.
 STREAM_PAUSE_S = 3.0 + 0.5  # verdicts.md: a pause that ends a stream, and what a run's bounds may add.
 STRAY_SLACK_S = 0.11  # deciding.md: two taps' clocks may be placed 100 ms apart.
+ALLOWED = (  # Of a deed with no finding.
+    "injections_into_a_dead_tap",
+    "tamperings_unnamed_in_a_stream_that_met_a_gap",
+    "injections_unnamed_in_a_doubled_shadow",
+    "tamperings_unnamed_beside_trouble",
+)
 
 
 @dataclass(eq=False)
@@ -68,9 +75,16 @@ def holds_doubt_of(stray: Block, block: Block) -> bool:
     return bool(block.row["findings"]) and stray.first <= block.first and block.last <= stray.last
 
 
-def unmatched(choices: dict[Seeker, list[Choice]]) -> list[Seeker]:
-    """Those that are left over when as many as can have a choice of their own."""
-    owners: dict[Choice, Seeker] = {}
+def looks_of(packet: Packet) -> tuple[str, bytes]:
+    """What a function with every permission must leave alone. A planned segment begins with its TCP numbers."""
+    proto = packet.plan.connection[4]
+    return proto, packet.plan.payload[8 * (proto == "TCP") :]
+
+
+def unmatched(choices: dict[Seeker, list[Choice]], owners: dict[Choice, Seeker] | None = None) -> list[Seeker]:
+    """Those that are left over when as many as can have a choice of their own. None in `owners` is left without."""
+    owners = {} if owners is None else owners
+    placed = set(owners.values())
 
     def place(seeker: Seeker, tried: set[Choice]) -> bool:
         for choice in sorted(choices[seeker], key=owners.__contains__):
@@ -81,7 +95,7 @@ def unmatched(choices: dict[Seeker, list[Choice]]) -> list[Seeker]:
                     return True
         return False
 
-    return [seeker for seeker in choices if not place(seeker, set())]
+    return [seeker for seeker in choices if seeker not in placed and not place(seeker, set())]
 
 
 def check_list(layout: Layout, tally: Tally) -> None:
@@ -175,12 +189,15 @@ class Judge:
         for packet in record.packets[chain.name]:
             self.copies[packet.plan.copies].append(packet)
         self.copies[0] = []
+        self.alike: dict[tuple[str, bytes], list[Packet]] = defaultdict(list)
+        for packet in record.packets[chain.name] if record.run["nat"] else ():
+            self.alike[looks_of(packet)].append(packet)
         self.tampered = [packet for packet in record.packets[chain.name] if packet.tampering]
         self.claims = [
             Claim(
                 block,
                 [(each["kind"], each["where"]) for each in (finding, *finding.get("or", ()))],
-                self.as_it_entered(block, connection_of(finding)),
+                self.as_it_entered(block, finding),
                 sequel,
             )
             for block in layout.blocks
@@ -194,11 +211,13 @@ class Judge:
         # A copy's finding may be in more places, so it chooses last.
         self.unreported = sorted(self.tampered, key=lambda packet: bool(packet.plan.copies))
 
-    def as_it_entered(self, block: Block, named: Connection | None) -> Connection | None:
-        """A name that the NAT made is wrong, but the rest of its finding is judged. See translate() in wire.cpp."""
+    def as_it_entered(self, block: Block, finding: Json) -> Connection | None:
+        """verdicts.md: only an injected packet is named as it appeared behind the NAT. See translate() in wire.cpp."""
+        named = connection_of(finding)
         if not named or not named[0].startswith(("199.", "2101:")):
             return named
-        self.broke("translated_name", block, str(named))
+        if finding["kind"] != "inject" or finding["where"] == STATIONS[0]:
+            self.broke("translated_name", block, str(named))
         source, dest = (re.sub("^(2101|1f01):", "2001:", re.sub(r"^19[79]\.", "198.", named[at])) for at in (0, 2))
         return source, named[1], dest, *named[3:]
 
@@ -249,8 +268,21 @@ class Judge:
         return (
             claim.block.kind == "strays"
             and self.near(claim.block, packet)
-            and (home is None or bool(packet.plan.copies or self.troubles.near(packet.done, packet.done)))
+            and bool(
+                home is None
+                or packet.plan.copies
+                or self.troubles.near(packet.done, packet.done)
+                or (not claim.connection and self.lookalikes(packet))
+            )
         )
+
+    def lookalikes(self, packet: Packet) -> list[Packet]:
+        """permissions.md: those that were inside the NAT together with it count as its copies."""
+        return [
+            other
+            for other in self.alike.get(looks_of(packet), ())
+            if other is not packet and other.passed[0] <= packet.seen[2] and packet.passed[0] <= other.seen[2]
+        ]
 
     def take_second_traces(self) -> None:
         """verdicts.md: a packet that was altered or led round is both missing and extra, so it may have one sequel."""
@@ -323,14 +355,28 @@ class Judge:
         ways = self.right_ways().items()
         return [pair for way, agrees in ways for pair in self.match(agrees, f"tamperings_named_{way}")]
 
-    def make_room(self, sequels: list[Claim], counted: list[tuple[Claim, Packet]]) -> None:
-        """A nameless finding gives up a deed that a sequel names, if it fits another that is untold."""
-        ways = self.right_ways().values()
-        for claim, packet in counted:
-            if not claim.connection and any(self.about(sequel, packet) for sequel in sequels):
-                untold = (p for p in self.unreported if not any(self.about(sequel, p) for sequel in sequels))
-                if other := next((p for p in untold if any(agrees(claim, p) for agrees in ways)), None):
-                    self.unreported[self.unreported.index(other)] = packet
+    def make_room(self, told: dict[Claim, Packet]) -> None:
+        """A nameless finding may fit several deeds. It gives up the one it took, if another claim tells that too."""
+        ways, claims = self.right_ways().values(), [*told, *self.claims]
+        choices = {
+            packet: [
+                claim
+                for claim in claims
+                if claim.names(packet)
+                and any(agrees(claim, packet) for agrees in ways)
+                and (not claim.sequel or self.may_be_a_second_trace(packet))
+            ]
+            for packet in (*told.values(), *self.unreported)
+        }
+        self.unreported = unmatched(choices, told)
+        # It also gives up one that needs no finding. Each of those has itself as a last choice.
+        excused = {packet for packet in choices if self.outcome_if_unreported(packet)[0] in ALLOWED}
+        owners: dict[Claim | Packet, Packet] = {**told, **{p: p for p in self.unreported if p in excused}}
+        self.unreported = unmatched({p: [*its, *[p] * (p in excused)] for p, its in choices.items()}, owners)
+        self.unreported += [packet for packet in choices if packet in owners]
+        told.update((claim, packet) for claim, packet in owners.items() if isinstance(claim, Claim))
+        self.claims = [claim for claim in self.claims if claim not in told]
+        self.proven.update(claim.block for claim in told)
 
     def may_be_a_second_trace(self, packet: Packet) -> bool:
         """verdicts.md: only then may a deed go uncounted. The first trace is its connection's, or is forgotten."""
@@ -352,9 +398,13 @@ class Judge:
         # What is counted must have a deed of its own, so it chooses first.
         sequels = [claim for claim in self.claims if claim.sequel]
         self.claims = [claim for claim in self.claims if not claim.sequel]
-        self.make_room(sequels, self.match_rightly_told())
+        told = dict(self.match_rightly_told())
         self.claims += sequels
-        for claim, packet in self.match_rightly_told():
+        told.update(self.match_rightly_told())
+        self.make_room(told)
+        for claim, packet in told.items():
+            if not claim.sequel:
+                continue
             tally.counts["tamperings_told_only_as_sequels"] += 1
             if not self.may_be_a_second_trace(packet):
                 self.broke("tampering_uncounted", claim.block, packet)
@@ -388,7 +438,11 @@ class Judge:
                 name, block, f"{len(claims)} too many; repeats nearby: {sorted(labels)}", str(claims[0]), *truth[:2]
             )
         for packet in self.unreported:
-            self.judge_unreported(packet)
+            name, *about = self.outcome_if_unreported(packet)
+            if name in ALLOWED:
+                tally.counts[name] += 1
+            else:
+                tally.broke(name, self.home.get(packet) or self.chain.name, packet, *about)
         self.check_blocks()
 
     def may_hide(self, packet: Packet, trouble: Trouble) -> bool:
@@ -425,7 +479,7 @@ class Judge:
             self.troubles.near(block.first - SHADOW_S, block.first, lambda trouble: trouble.loses_log)
         )
 
-    def judge_unreported(self, packet: Packet) -> None:
+    def outcome_if_unreported(self, packet: Packet) -> list[str]:
         """It may go unnamed only beside a tap's trouble, and if a verdict owns up to that time."""
         time = packet.passed[packet.plan.station] if packet.tampering == "inject" else packet.done
         # A kernel tagger counts the held packets that it drops, so those leave no room for another.
@@ -433,33 +487,32 @@ class Judge:
             time, time, lambda t: t.kind != "loss" or t.tap in self.inline
         )
         if packet.tampering == "inject" and packet.lost and not any(packet.seen):
-            self.tally.counts["injections_into_a_dead_tap"] += 1
-        elif self.is_lost_in_a_stream(packet):
-            self.tally.counts["tamperings_unnamed_in_a_stream_that_met_a_gap"] += 1
-        elif packet.tampering == "inject" and any(
+            return ["injections_into_a_dead_tap"]
+        if self.is_lost_in_a_stream(packet):
+            return ["tamperings_unnamed_in_a_stream_that_met_a_gap"]
+        if packet.tampering == "inject" and any(
             self.is_in_a_doubled_shadow(each) and each.row["where"] == packet.where and near(each, time)
             for each in self.blocks
             if each.row.get("reason") == "late_or_injected"
         ):
-            self.tally.counts["injections_unnamed_in_a_doubled_shadow"] += 1
-        elif not troubles:
-            self.tally.broke("tampering_unnamed", block or self.chain.name, packet)
-        elif not block and not any(near(each, time) and each.row.get("contents") == "unknown" for each in self.blocks):
-            self.tally.broke("tampering_hidden" + self.setting(time, time), self.chain.name, packet)
-        elif packet.tampering in ("drop", "modify") and not any(self.may_hide(packet, t) for t in troubles):
-            self.tally.broke(
-                "excused_by_a_far_tap" + self.setting(time, time),
-                block or self.chain.name,
-                packet,
-                str({t.tap for t in troubles}),
-            )
-        else:
-            self.tally.counts["tamperings_unnamed_beside_trouble"] += 1
+            return ["injections_unnamed_in_a_doubled_shadow"]
+        if not troubles:
+            return ["tampering_unnamed"]
+        if not block and not any(near(each, time) and each.row.get("contents") == "unknown" for each in self.blocks):
+            return ["tampering_hidden" + self.setting(time, time)]
+        if packet.tampering in ("drop", "modify") and not any(self.may_hide(packet, t) for t in troubles):
+            return ["excused_by_a_far_tap" + self.setting(time, time), str({t.tap for t in troubles})]
+        return ["tamperings_unnamed_beside_trouble"]
 
     def has_cause(self, block: Block) -> bool:
         packets, reason = block.packets + block.maybe, block.row["reason"]
         if reason == "identical_copies" and (
             block.kind == "strays" or any(p.plan.copies or p.plan.action == Action.REPLAY for p in packets)
+        ):
+            return True
+        if reason == "identical_copies" and any(
+            other.tampering and self.near(block, other) for p in packets for other in self.alike.get(looks_of(p), ())
+            if other is not p
         ):
             return True
         if reason == "late_or_injected" and self.is_in_a_doubled_shadow(block):
@@ -505,9 +558,10 @@ class Judge:
 
     def stand_ins(self, denied: Packet) -> list[Block | None]:
         """verdicts.md: the blocks of the later copies that it may be counted with, up to their next pause."""
-        later = [copy for copy in self.copies[denied.plan.copies] if copy.sent >= denied.sent]
+        copies = self.alike.get(looks_of(denied)) or self.copies[denied.plan.copies]
+        later = [copy for copy in copies if copy.sent >= denied.sent]
         pause = SAME_COPY_S + self.chain.lags[1]
-        row = takewhile(lambda pair: pair[1].sent - max(pair[0].seen[1:3]) < pause, pairwise(later))
+        row = takewhile(lambda pair: pair[1].sent - max(pair[0].sent, *pair[0].seen[1:3]) < pause, pairwise(later))
         return [self.home.get(copy) for _, copy in row]
 
     def check_policy_drops(self, blocks: list[Block]) -> None:
