@@ -43,6 +43,9 @@ class Carry {
   // to be heard, from the tagger or from another chain.
   virtual bool awaited() { return false; }
 
+  // They have all come, and its verdicts wait behind an earlier round's.
+  virtual void note_queued() {}
+
   // Whether the packets are another chain's. There is then no reading.
   virtual bool by_neighbour() const { return false; }
 

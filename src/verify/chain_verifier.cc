@@ -221,7 +221,7 @@ struct ChainVerifier::Parts {
     recovery.pass_lists(*core, [this](size_t tagger) { return entry_of(tagger)->has_told_all(); });
     std::erase_if(entries, [&](const std::unique_ptr<Entry>& entry) {
       if (!recovery.is_forgotten(entry->tagger)) return false;
-      if (!entry->assembler.idle() || recovery.is_silent(entry->tagger))
+      if (!entry->assembler.idle() || recovery.left_silent(entry->tagger))
         unlisted.push_back(entry->judge.mark());
       last_sender = nullptr;
       return true;

@@ -32,6 +32,11 @@ class GuestCarry : public Carry {
     return is_open() && now < give_up_at_;
   }
 
+  // Or a backlog whose hosts never report would cost a poll for each round.
+  void note_queued() override {
+    if (give_up_at_ == kForever) give_up_at_ = desk_.now() + kHostReplays;
+  }
+
  private:
   static constexpr Nanos kHostBehind = 70 * kMillisecond;
   static constexpr Nanos kHostReplays = 3 * kSecond;

@@ -1,6 +1,7 @@
 #include "verify/judge.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "tap/service_print.h"
 #include "verify/limits.h"
@@ -103,8 +104,15 @@ void Judge::decide(const decide::Core& core, size_t& room, std::vector<Verdict>&
     if (rounds.front().new_log) {
       change_log(rounds.front(), sitting);
     } else if (!decide_round(rounds.front(), sitting)) {
-      break;
+      return note_queued();
     }
+  }
+}
+
+void Judge::note_queued() {
+  for (const Round& round : parts_.assembler.rounds() | std::views::drop(1)) {
+    if (round.carry && round.last + timing::kCarryLimit < parts_.assembler.timing().read)
+      round.carry->note_queued();
   }
 }
 

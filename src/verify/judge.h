@@ -86,6 +86,7 @@ class Judge {
   void tell_lost_blocks(const Round& next, Reason reason, Sitting& sitting);
   void skip_lost_blocks(Round& round, Sitting& sitting);
   bool decide_round(Round& round, Sitting& sitting);
+  void note_queued();
   bool awaits_mac(const Round& round, const Block& block) const;
   uint32_t take_link_talk(const Block& block);
   void tell_block(const Round& round, Block& block, Sitting& sitting);

@@ -166,6 +166,7 @@ class Recovery {
   size_t taggers() const { return sending_.size(); }
   bool is_silent(size_t index) const { return sources_[index].is_silent(); }
   bool has_left(size_t index) const { return sources_[index].left_at.has_value(); }
+  bool left_silent(size_t index) const { return sources_[index].left_silent; }
   Nanos written_off(size_t index) const { return sources_[index].written_off; }
 
   const verify::Stalls& stalls(size_t index) const { return sources_[index].log.stalls; }
@@ -252,6 +253,7 @@ class Recovery {
     int stay = -1;  // That of its last log.
     Nanos first_listed = kLongAgo;
     std::optional<Nanos> left_at;    // It has no more runs.
+    bool left_silent = false;        // So the end of its log was never read.
     std::set<uint32_t> first_lives;  // Those that began as it joined.
     int function = -1;               // A witness's.
     Nanos written_off = kLongAgo;

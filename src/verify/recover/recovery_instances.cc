@@ -85,7 +85,10 @@ bool Recovery::note_stay(Source& source, const tap::LogStart& start, Nanos since
 
 void Recovery::leave(size_t index) {
   Source& source = sources_[index];
-  if (!source.left_at) source.left_at = source.log.through();
+  if (!source.left_at) {
+    source.left_at = source.log.through();
+    source.left_silent = source.is_silent();
+  }
   source.log.progress(kForever, source.log.error());
 }
 

@@ -192,6 +192,19 @@ TEST(Taggers, H209_ADeadOneLeavesTheOthersBlocksClean) {
   EXPECT_GE(rig.clean_share(11 * kSecond, 20 * kSecond), 0.99);
 }
 
+TEST(Taggers, N2981_OneThatIsStoppedAfterItLeftCostsNoRecord) {
+  NetworkRig rig(1, {{"tagger", 2}, {"fw"}, {"exit"}});
+  rig.run_traffic(5 * kSecond);
+  rig.steer(0, {0});
+  rig.run_traffic(4 * kSecond);
+  rig.list(0, {0});
+  rig.run_traffic(1500 * kMillisecond);
+  rig.tap(0, 1).kill();
+  rig.run_traffic(15 * kSecond);
+  EXPECT_THAT(rig.finish().wrongs, testing::IsEmpty());
+  EXPECT_EQ(std::ranges::count_if(rig.verdicts(), &Verdict::open_ended), 0);
+}
+
 TEST(Taggers, H213_APausedOnesPacketsAreCountedOnce) {
   NetworkRig rig(1, {{"tagger", 2}, {"fw"}, {"exit"}});
   rig.run_traffic(5 * kSecond);

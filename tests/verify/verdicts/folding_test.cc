@@ -98,6 +98,18 @@ TEST(Folding, QuietChainsAreCleanOnTimeAndSayThatAnotherCarriedThem) {
   }
 }
 
+TEST(Folding, N2980_AGuestWaitsForItsHostOnceForAWholeBacklog) {
+  Folded server({.guest = {.seed = 2, .rate = 30, .shares = kQueries, .path = {.loss = 0}}});
+  server.rig.world().network().isolate(server.rig.tap(1, kGuest).address());
+  server.rig.run_traffic(60 * kSecond);
+  server.rig.world().network().heal();
+  server.rig.run_traffic(9 * kSecond);
+  EXPECT_LT(server.now() - server.rig.verdicts(kGuest).back().last_time, 2 * kSecond);
+  server.from = server.now();
+  server.end_after(5 * kSecond);
+  EXPECT_THAT(server.blocks(kGuest), kAllDecided);
+}
+
 TEST(Folding, HonestChainsSeldomNeedTheTaggersShares) {
   const auto questions = [](const Server& settings) {
     Folded server(settings);
