@@ -364,7 +364,7 @@ class Judge:
                 for claim in claims
                 if claim.names(packet)
                 and any(agrees(claim, packet) for agrees in ways)
-                and (not claim.sequel or self.may_be_a_second_trace(packet))
+                and (not claim.sequel or self.may_be_a_second_trace(claim, packet))
             ]
             for packet in (*told.values(), *self.unreported)
         }
@@ -378,17 +378,19 @@ class Judge:
         self.claims = [claim for claim in self.claims if claim not in told]
         self.proven.update(claim.block for claim in told)
 
-    def may_be_a_second_trace(self, packet: Packet) -> bool:
+    def may_be_a_second_trace(self, claim: Claim, packet: Packet) -> bool:
         """verdicts.md: only then may a deed go uncounted. The first trace is its connection's, or is forgotten."""
         since = max(packet.done - MEMORY_S, self.tally.start + CLOCK_SLACK_S)
         if self.chain.rate >= TRIMMED_RATE and not is_steady(self.record, since, packet.done + NEAR_S):
             return True  # handoff.md: it may have moved, with a checkpoint that left traces out.
+        # Which copy of a stream was harmed cannot be known, so it may have been the last of the finding's time.
+        until = max(packet.done, claim.block.last) if packet.plan.copies else packet.done
         return any(
             other is not packet
             and other.plan.connection == packet.plan.connection
             and -NEAR_S <= packet.done - other.done <= MEMORY_S
             for other in self.tampered
-        ) or bool(self.troubles.near(packet.done - MEMORY_S, packet.done))
+        ) or bool(self.troubles.near(packet.done - MEMORY_S, until))
 
     def run(self) -> None:
         tally = self.tally
@@ -406,7 +408,7 @@ class Judge:
             if not claim.sequel:
                 continue
             tally.counts["tamperings_told_only_as_sequels"] += 1
-            if not self.may_be_a_second_trace(packet):
+            if not self.may_be_a_second_trace(claim, packet):
                 self.broke("tampering_uncounted", claim.block, packet)
         self.take_second_traces()
         self.proven.update(self.may_be_home[packet] for packet in self.tampered if packet in self.may_be_home)
@@ -511,7 +513,9 @@ class Judge:
         ):
             return True
         if reason == "identical_copies" and any(
-            other.tampering and self.near(block, other) for p in packets for other in self.alike.get(looks_of(p), ())
+            other.tampering and self.near(block, other)
+            for p in packets
+            for other in self.alike.get(looks_of(p), ())
             if other is not p
         ):
             return True

@@ -140,10 +140,9 @@ def lose_a_drop_in_a_stream_that_met_no_gap(f: Forgery) -> None:
 
 @plants("clean_without_timing", "jammed")
 def call_a_jammed_block_clean(f: Forgery) -> None:
-    f.rewrite(
-        f.block(lambda block: block.row.get("contents") == "intact" and "carried_by_neighbour" not in block.row),
-        verdict="clean",
-    )
+    block = f.untouched()
+    f.rewrite(block, verdict="clean")
+    f.rows[block.row["sequence"]].pop("carried_by_neighbour", None)
 
 
 @plants("packet_without_verdict", "per-connection")
