@@ -26,3 +26,5 @@ For `move` it was 2,854, but `move_chains` in the lab marks no chain as touched,
 **Reopened.** This entry was "chains that a fault did not touch can get their verdicts seconds late", with the status "not a bug". A model that reviewed 27175e74 found this left, in its own words and figures: Under overlapping faults a chain was once behind for 57 s, and that run was never repeated. Marked "not a bug".
 
 **Run again** on d532ee2e, once, on three cores of a busy machine: `faults --seed 31103 --seconds 70 --attach inline --overlap`. It had no violation, and `recovery_max_ms` was 8,464. That is not the first run's seed, which is not known.
+
+**A cause that fits** is mended: [N2980](N2980-guest-waits-for-each-round.md) kept chains behind for half a minute after overlapping faults. Nothing shows that it was this one.

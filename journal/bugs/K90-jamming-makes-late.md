@@ -19,3 +19,6 @@ So under dense tampering the MAC's deadline is not what holds verdicts up. Proba
 and of the same seeds with 3%.
 
 **Cost.** None yet.
+
+**Counted.** A developer (a model) noted what the oldest round waited for, each time that it was over 2.1 s old in the test. Of 31 times, 21 were for the fate of a packet in its round,
+2 for a finding to be placed, and 8 were settled but for the MAC. A block waits for its whole round, so settling each block by itself is the fix left to try. It was not tried.

@@ -27,3 +27,7 @@ Class: WRONG
 | The uncounted drop, and the counts of policy drops | [N1952](N1952-live-check-and-keepalives.md) has a fault of the check for each. It explains only a count that is too low, in a stream of copies. |
 | Unknown without a cause | `Troubles.heard` gives a restarted tap a fixed time to be of use, and no trouble stands for a verifier that skipped its backlog. Both were seen in [later runs](../last-promise-check.md). |
 | The wrong connection | Not traced. The check gives that name to any finding that is left over beside an untold deed of the same kind and hop, so it may be a real wrong answer. |
+
+**Run again** by a developer (a model), once each, on six cores that also compiled. Inline 21 had only N1952's first case. Vxlan 22 had 159 violations: 123 `unknown_without_cause`, 27 `policy_count_wrong`
+and 9 `tampering_unnamed`. All 49 that were printed are on the chain of 3,000 packets/s, whose verifier logged that it could not catch up and skipped 42 s.
+The check was left as it is, since a skip at that rate should not pass unseen. The wrong connection did not come back. [N2982](N2982-live-check-behind-a-nat.md) mended a fault of matching that could give one.

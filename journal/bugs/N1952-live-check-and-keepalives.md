@@ -17,3 +17,6 @@ Class: TEST
   none of the 12 streams with a period of 20 or 250 ms did, and they were `identical_copies` to their ends. The six with a period of 1 s recovered, and counted it. That was one run of each.
   The manual allows it: a stream that met a tap's trouble cannot be counted until it pauses. But `check_blocks` wants an exact count from every block with no trouble within 3.5 s.
   It should leave out the blocks that `is_lost_in_a_stream` already excuses for tampering. Whether seed 31's stream had met such trouble is not known.
+
+**The first is mended.** Seed 21 gave it again, for the same packet, as its only violation. Nothing can show which copy of a stream was dropped, so promise 3 has the finding told once with its range, and it was.
+The check now looks for trouble up to the end of that range, and the kept record passes. Seed 31 was not run again, so the check of policy drops is as it was.
