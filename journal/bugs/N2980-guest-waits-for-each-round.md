@@ -18,3 +18,4 @@ In a backlog no result comes if the host read that time under another verifier, 
 **Cost.** A host that is more than 3 s slower than its guest in working off the same backlog leaves those blocks `intact`, where a slow guest could have had them clean.
 
 **Test.** `Folding.N2980_AGuestWaitsForItsHostOnceForAWholeBacklog`. Without the fix the chain is 58.9 s behind, 9 s after a cut of 60 s.
+In one rerun of the first case, every chain was current within 13 s of the last fault.
