@@ -47,6 +47,11 @@ void Reader::describe_point(uint32_t slot, uint16_t number, const Point& point) 
   all[number] = point;
 }
 
+// Two tenants with one hash merely have one share.
+void Reader::set_tenant(uint32_t slot, std::string_view tenant) {
+  counts_[slot].tenant = std::hash<std::string_view>()(tenant) % kMaxSlots;
+}
+
 void Reader::set_shed(uint32_t slot, bool shed) {
   const __u64 count = shed ? 1 : 0;
   shared_.shed_slots += count - std::exchange(counts_[slot].shed, count);
@@ -120,8 +125,8 @@ void Reader::watch_shares() {
   std::vector<ChainId> cramped;
   for (size_t index = 0; index < slots_.size(); ++index) {
     const SlotCounts& counts = counts_[index];
-    if (current(counts.crossings) != crossings ||
-        current(counts.crowding) + used + little < shared_.ring_bytes)
+    if (current(counts.own.crossings) != crossings ||
+        current(counts.own.bytes) + used + little < shared_.ring_bytes)
       continue;
     const Slot& slot = slots_[index];
     if (slot.lapse.chain == 0) continue;

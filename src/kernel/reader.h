@@ -63,6 +63,7 @@ class Reader {
   // `number` is as its records give it.
   void describe_point(uint32_t slot, uint16_t number, const Point& point);
   void close_slot(uint32_t slot);
+  void set_tenant(uint32_t slot, std::string_view tenant);
   void set_shed(uint32_t slot, bool shed);
 
   // It must hear of every change to the program's points.

@@ -153,6 +153,7 @@ void Watcher::set_side(SideId id, const pb::Chain& settings, std::span<const Poi
   if (!side.slot) return note_unwatched(id, now, side.slot.error());
   side.one_missed = one_missed(id.first, id.second, allowed);
   loaded_->reader.describe_slot(*side.slot, side.one_missed);
+  loaded_->reader.set_tenant(*side.slot, settings.tenant());
   if (gates() != nullptr)
     gates()->set_chain(id.first, *side.slot,
                        settings.carries() == pb::CARRIES_NONE ? 0 : settings.max_delay_us());

@@ -240,6 +240,21 @@ TEST_F(WatcherTest, H908_WhatAFunctionSendsIsItsChainsLoad) {
   }
 }
 
+TEST_F(WatcherTest, N2920_AFloodOnManyChainsLeavesAnotherTenantRoom) {
+  start(1 << 20);
+  constexpr ChainId kNeighbour = 41;
+  for (ChainId id = 1; id <= kNeighbour; ++id) {
+    pb::Chain settings = chain(id, {"a:tx:4789"}, {"a:rx:4789"});
+    settings.set_tenant(id == kNeighbour ? "neighbour" : "flooder");
+    watcher->set_chain(settings);
+  }
+  for (int i = 0; i < 4000; ++i) send(udp_frame(in_vxlan(numbered_frame(i, 500), 1 + i % (kNeighbour - 1))));
+  for (int i = 0; i < 50; ++i) send(udp_frame(in_vxlan(numbered_frame(i, 500), kNeighbour)));
+  drain();
+  EXPECT_GT(sink.unlogged(1), 0);
+  EXPECT_EQ(sink.unlogged(kNeighbour), 0);
+}
+
 // The process reads nothing meanwhile, as if it were paused.
 TEST_F(WatcherTest, Open_N642_AFloodCostsABulkyChainNoRecords) {
   start(1 << 18);

@@ -58,22 +58,23 @@ CW_INLINE __u32 most_packets(__sk_buff* frame, const Match& match, __u32 flags) 
 
 // Every slot's count of crowding begins anew once the ring has been under half full. In a flood that lasts
 // only a moment, and few other slots have a packet then.
-CW_INLINE void note_fill(SlotCounts& counts, Shared& state, __u64 used) {
+CW_INLINE void note_fill(Crowding& crowding, Shared& state, __u64 used) {
   const __u64 last = state.crossings;
   const __u64 crossings = last + ((last ^ (used >= state.ring_bytes / 2 ? 1 : 0)) & 1);
   if (crossings != last) state.crossings = crossings;
-  if (counts.crossings == crossings) return;
-  counts.crossings = crossings;
-  counts.crowding = 0;
+  if (crowding.crossings == crossings) return;
+  crowding.crossings = crossings;
+  crowding.bytes = 0;
 }
 
 // In the ring's second half, a slot may take only as much as it leaves free. So a flood of one chain costs
-// no record to those that send less.
-CW_INLINE bool has_share(SlotCounts& counts, const Shared& state, __u64 used, __u64 room) {
+// no record to those that send less. A tenant may take three times that, or its many chains would leave nothing.
+CW_INLINE bool has_share(SlotCounts& counts, Crowding& tenant, const Shared& state, __u64 used, __u64 room) {
   if (counts.shed != 0) return false;
   if (used < state.ring_bytes / 2) return true;
-  if (counts.crowding + used >= state.ring_bytes) return false;
-  counts.crowding += room;
+  if (counts.own.bytes + used >= state.ring_bytes || tenant.bytes / 3 + used >= state.ring_bytes) return false;
+  counts.own.bytes += room;
+  tenant.bytes += room;
   return true;
 }
 
@@ -122,6 +123,8 @@ extern "C" __attribute__((noinline)) int copy_part(__sk_buff* frame, const Point
   Shared* state = look_up<Shared>(&shared, __u32{0});
   const Sampling* answer = last_sampling();
   if (counts == nullptr || state == nullptr || answer == nullptr) return 0;
+  SlotCounts* tenant = look_up<SlotCounts>(&slots, static_cast<__u32>(counts->tenant));
+  if (tenant == nullptr) return 0;
 
   const Match match{point, static_cast<Record::Form>(part->form), part->at, part->size};
   __u32 flags = match.form == Record::kFragment ? 0 : answer->flags;
@@ -130,7 +133,8 @@ extern "C" __attribute__((noinline)) int copy_part(__sk_buff* frame, const Point
   if (tail_size == sizeof(TrainHead)) flags &= ~Record::kSampled;
   const __u64 size = sizeof(Record) + ((__u64{match.size} + 7) & ~__u64{7}) + tail_size;
   const __u64 used = used_of(state->ring);
-  note_fill(*counts, *state, used);
+  note_fill(counts->own, *state, used);
+  note_fill(tenant->of_tenant, *state, used);
   bool whole = false;
   const auto write = [&](void* place) __attribute__((always_inline)) {
     Record& record = *static_cast<Record*>(place);
@@ -154,7 +158,7 @@ extern "C" __attribute__((noinline)) int copy_part(__sk_buff* frame, const Point
     whole = fill(record, frame, *part, tail_size, *answer);
     record.point = whole ? point->point : Record::kVoid;
   };
-  if (match.size <= kLongestMerged && has_share(*counts, *state, used, room_for(size)))
+  if (match.size <= kLongestMerged && has_share(*counts, tenant->of_tenant, *state, used, room_for(size)))
     append(state->ring, size, write);
   if (!whole && part->form == Record::kTrain) return 0;
   if (!whole) {

@@ -107,13 +107,19 @@ __attribute__((always_inline)) constexpr __u32 hook_key(__u32 interface, bool se
   return interface << 1 | (sent ? 1 : 0);
 }
 
+struct Crowding {
+  __u64 bytes = 0;      // Put into the ring's second half,
+  __u64 crossings = 0;  // while the shared count was this.
+};
+
 // The counts of a slot are never reset.
 struct SlotCounts {
   __u64 lost = 0;       // Wire packets that passed and are in no record.
   __u64 told = 0;       // Of those, how many the reader knows of.
-  __u64 crowding = 0;   // The bytes that it has put into the ring's second half,
-  __u64 crossings = 0;  // while the shared count was this.
   __u64 shed = 0;       // Set by the process. Its packets are then only counted as lost.
+  __u64 tenant = 0;     // Likewise. The slot whose `of_tenant` counts for all of its tenant's.
+  Crowding own;
+  Crowding of_tenant;
 };
 
 struct Shared {
