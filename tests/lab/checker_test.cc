@@ -617,6 +617,13 @@ TEST_F(CheckerTest, LetsFlowsGoOnAfterTheRecordOfAGapButSkipNothingMore) {
   EXPECT_THAT(check().violations, Contains(Key("block_order")));
 }
 
+// The API names no connection for a block that two have shared.
+TEST(BlockOrder, Open_N2923_TakesAFlowWhoseFirstBlockIsOfTwoConnections) {
+  BlockOrder order;
+  const bool is_taken = static_cast<bool>(order.add({.log = 1, .flow = kFirstOwnFlow}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_taken), "");
+}
+
 TEST(BlockOrder, LetsOnlyAFlowThatMayHaveLivedInAGapSkipNumbers) {
   BlockOrder order;
   ASSERT_TRUE(order.add({.log = 1, .last_time = kStart, .reason = Reason::kTapBlind, .open_ended = true}));

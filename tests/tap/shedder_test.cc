@@ -1,6 +1,7 @@
 #include "tap/shedder.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 
@@ -89,6 +90,31 @@ TEST_F(Shedding, K85_TakesOnlyFromTheBusiestTenantThoughAnothersChainIsBusierTha
   offer(380'000);
   run(60 * kSecond);
   EXPECT_THAT(ever_shed, testing::AllOf(testing::Not(IsEmpty()), testing::Each(testing::Lt(16))));
+}
+
+TEST_F(Shedding, Open_K56_ALoneChainAtTwiceTheLoadLosesLittleMoreThanTheExcess) {
+  chains = {{"flooder", 400'000}};
+  run(60 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(timely_share(), 0.4), "");
+}
+
+// Nothing is shed until the backlog has grown for some looks.
+TEST_F(Shedding, Open_K85_N2924_TheStartOfAFloodMakesNoNeighbourLate) {
+  offer(50'000);
+  run(2 * kSecond);
+  offer(1'000'000);
+  run(10 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(chains[16].timely, chains[16].packets), "");
+}
+
+// A tap's cut leaves half of what it could watch.
+TEST_F(Shedding, Open_H908_ABusyNeighbourThatThereWasRoomForIsNotShed) {
+  shedder = Shedder(0.5);
+  chains = {{"neighbour", 150'000}, {"flooder", 1000}};
+  run(5 * kSecond);
+  chains[1].rate = 250'000;
+  run(10 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(ever_shed, testing::ElementsAre(1)), "");
 }
 
 TEST_F(Shedding, EndsWithinASpanOfTheFlood) {
