@@ -53,3 +53,22 @@ Time alone would not do. Tenants get equal time, so under overload all seem to t
 **The neighbours' 99% is missed, and this case is worse than before.** We had thought that patience cost only the chain that got it. But here taps and verifier share a core, and the neighbours' MACs may be on a chain that lags.
 In every run the neighbours had 6,000 to 16,000 packets in `tap_overflow`, and lost a third or more of the flood's first second. Why two runs of the last row lost more was not traced.
 The next things to try alone are without the wait of chains that are just back, and without a tap's counting of a shed chain's old records.
+
+### Traced
+
+Both guesses were left untried. A developer (a model) printed each look of the shedders, and the neighbours' verdicts by the half second, and found three other causes.
+Growing a ring [froze the core](bugs/N2922-growing-ring-stalls-server.md). The flooding tenant's chains could carry the neighbours' MACs. And [its many chains filled the ring](bugs/N2920-many-chains-fill-the-ring.md).
+
+These ran in turns on a quiet machine of 32 cores. None had a wrong verdict, a lost packet or one without a verdict.
+
+| | Neighbours' timely coverage | All packets' | Recovery |
+|---|---|---|---|
+| Before | 94.2, 78.7, 96.8% | 18.9, 5.8, 11.9% | 5.4, 6.4, 5.2 s |
+| The first two causes mended | 80.2, 86.0, 100% | 7.1, 18.5, 21.8% | 12.1, 8.1, 4.7 s |
+
+That is no gain in all. The neighbours' packets whose MACs failed fell from 27,847 to 391, but those in `tap_overflow` rose from 8,007 to 32,799. That led us to the third cause, **whose fix has not been measured there**.
+The bench sizes its core by a trial, which the ring's growth may have made dearer, so the rows may not be equally overloaded.
+
+On five cores of a busy machine the lab's own jitter was up to 6 ms. The neighbours had 86, 2 and 0% there before N2922 was mended, and 63 and 94% after. A run at three times the load had 8%, nearly all for `timing_noise`.
+
+For the carrier, we rejected waiting until a tenant is shed, since the first cut would still take the others' MACs with it.

@@ -1,4 +1,4 @@
-# H901: A link's junk can still get a chain shed or skipped, so that drops meanwhile get no finding (N2761, N2762).
+# H901: More junk from a link than a verifier has time or memory for makes it skip, so that drops meanwhile get no finding.
 
 Status: open
 Class: CLEAN
@@ -21,4 +21,6 @@ The new tests were not run without the fix.
 
 **Cost.** Most of a flood's packets have no connection in their finding. Junk still costs about 6 us a packet on a loaded machine, and more than a server can watch still costs that chain its coverage ([K56](K56-overload-collapses.md)).
 
-**Left.** It was found as: "A link that injects 51 Mbit/s of junk gets a quiet chain shed, and packets that are dropped meanwhile get no finding (U5)." That case passes. The entry stays open for N2761 and N2762.
+**Left.** It was found as: "A link that injects 51 Mbit/s of junk gets a quiet chain shed, and packets that are dropped meanwhile get no finding (U5)." That case passes. N2761, N2762 and N2921 are mended too.
+But each packet of junk is still fetched and held for a moment, so enough of it makes the chain skip. That time reads `tap_blind`. A fix must tell junk from the counts of runs, and fetch only the tenant's packets. That was not tried.
+`Junk.Open_H901_*` shows it.

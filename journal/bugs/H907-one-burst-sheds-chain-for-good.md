@@ -1,6 +1,6 @@
-# H907: After one burst of a second, a busy chain that was wholly watched is shed again and again for good, and its drops go untold.
+# H907: After one burst of a second, a chain that takes most of a core can be shed again and again, and its drops go untold.
 
-Status: fixed
+Status: open
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 27175e74. All before the fix is from its report, and is not our own run.
@@ -26,3 +26,7 @@ That told 6 of 15 with half the fix, and 15 with all of it. The burst itself sti
 The `VerifierShedding` tests fail on the old shedder. The others were not run without the fix.
 
 **Cost.** A lone tenant's verdicts get later before it is shed. A busy chain's shadow lasts its full 3 s, and an unlogged packet that comes out in it stops vouching up to a second later than it did.
+
+**Reopened.** A developer (a model) ran the script five times at its full 300,000 packets/s, while other work filled the machine. The steady load took 43 to 61% of a core.
+Three runs told all 15 drops. The one at 61% was still being shed every 20 s, and told 11. One told none ([N2925](N2925-verdicts-stop-after-a-burst.md)).
+Such a chain loses more than the allowed 5 s in its shadow, on a model at least: `VerifierShedding.Open_H907_*`. A cheaper shadow was not tried.

@@ -1,7 +1,7 @@
-# H908: When one tenant's firewalls block a flood, a smaller tenant's chain can still lose coverage for up to 20 s.
+# H908: When one tenant's firewalls block a flood, a smaller tenant's busy chain can still be shed for up to 27 s, and its drops then go untold.
 
 Status: open
-Class: CAUTIOUS
+Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 27175e74. All before the fix is from its report, and is not our own run.
 
@@ -24,4 +24,7 @@ The `VerifierShedding` tests fail on the old shedder. The others were not run wi
 
 **Cost.** A second flood, of under half the first, is shed up to 5 s later. Together with the other fixes of floods, [`bench overload` got worse](../who-pays-for-a-flood.md#a-lasting-overload).
 
-**Left.** It was found with the neighbour's drops untold. They are told now, but the entry stays open for the coverage that the neighbour still loses.
+**Left.** It was found with the neighbour's drops untold. They are mostly told now.
+
+Three later runs on a full machine gave b all 15 drops and no `tap_overflow` twice. In the third only the verifier said that it was overloaded, b read `tap_overflow` for 27 s, and **none of its drops was told**. Whether b alone had room then is not known.
+`Shedding.Open_H908_*` shows one way on a model: a cut that goes past the flooding tenant takes a neighbour that is over half as busy.

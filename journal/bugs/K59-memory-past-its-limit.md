@@ -27,3 +27,5 @@ What the last 3 MB over the limit are was not traced. Runs that wait for a heavy
 `MemoryShares.OneTenantsExcessCostsAnotherNothing` for what stays.
 
 **Cost.** When a tenant is short of memory, some of its findings become sequels.
+
+A fourth guessed that the last 3 MB were the readings that a verifier keeps to explain verdicts. Limiting those to 1 MiB changed nothing, so it was undone. They may take 16 MiB, and do not count either.

@@ -17,7 +17,9 @@ Merged frames ([H904](H904-tiny-segments-delay-neighbour.md)) no longer delay th
 tenant's flood does not delay another's verdicts". It stands. On `beb3ba9` and three cores, the command above gave the neighbours' slowest verdict after 3.64 s,
 against 1.81 s before the flood, and they were behind for all 10 s of it.
 
-**Test.** None can fail every time. The delay is the CPU that the flood takes on a shared server, so it goes away with more or faster cores. The simulator does not
-count CPU, and no test may check speed. A second reviewer (a model) found no other way to test it, and did not run it again.
+**A later attempt.** A flooding tenant's chain could carry the others' MACs, which were then late or lost with it. It is no longer elected if another tenant's chain can carry (`Election.K85_*`, which failed before).
+The command above was not run again. [N2924](N2924-overload-costs-neighbours-coverage.md) has the bench's figures.
 
-**Cost.** None.
+**Test.** `Shedding.Open_K85_N2924_*` shows on a model that a flood's backlog makes others late before anything is shed.
+
+**Cost.** Beside a tenant of 20,000 packets/s, the carrier may be a chain that holds more packets.

@@ -99,6 +99,7 @@ TEST_F(Shedding, Open_K56_ALoneChainAtTwiceTheLoadLosesLittleMoreThanTheExcess) 
 }
 
 // Nothing is shed until the backlog has grown for some looks.
+// Open: N2924
 TEST_F(Shedding, Open_K85_N2924_TheStartOfAFloodMakesNoNeighbourLate) {
   offer(50'000);
   run(2 * kSecond);
@@ -201,7 +202,7 @@ class VerifierShedding : public testing::Test {
           chain.shadow_until = now + 3 * kSecond;
         } else {
           chain.backlog.emplace_back(now,
-                                     chain.rate * kStep * chain.cost * (now < chain.shadow_until ? 4 : 1));
+                                     chain.rate * kStep * chain.cost * (now < chain.shadow_until ? shadow_cost : 1));
         }
         for (double left = kStep / static_cast<double>(chains.size()); left > 0 && !chain.backlog.empty();) {
           double& needed = chain.backlog.front().second;
@@ -223,6 +224,7 @@ class VerifierShedding : public testing::Test {
   }
 
   std::vector<Chain> chains;
+  double shadow_cost = 4;
   Nanos now = 0;
   Shedder shedder{1};
 };
@@ -238,6 +240,19 @@ TEST_F(VerifierShedding, H907_AChainStaysWatchedAfterABurstThoughItsShadowIsDear
   run(60 * kSecond);
   EXPECT_EQ(chains[0].unwatched, 0);
   EXPECT_THAT(chains[0].backlog, IsEmpty());
+}
+
+TEST_F(VerifierShedding, Open_H907_SoItDoesIfItTakesMostOfACore) {
+  shadow_cost = 7;  // As measured.
+  chains = {{"a", 300'000, 2e-6}};
+  run(5 * kSecond);
+  chains[0].rate = 1'500'000;
+  run(5 * kSecond);
+  chains[0].rate = 300'000;
+  run(40 * kSecond);
+  chains[0].unwatched = 0;
+  run(60 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(chains[0].unwatched, 0), "");
 }
 
 TEST_F(VerifierShedding, H907_ABurstThatIsOverIsWorkedOffWhole) {

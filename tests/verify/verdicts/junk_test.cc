@@ -1,4 +1,6 @@
 // A flood of packets that the tagger never saw is told, and hides nothing.
+#include <gtest/gtest-spi.h>
+
 #include "base/verdict_text.h"
 #include "lab/check/findings.h"
 #include "tests/verify/verdicts/expect.h"
@@ -146,6 +148,14 @@ TEST_F(Junk, N2760_LeavesNoBlockVouchedForThatItMayHoldAForgeryOf) {
   const Verdict block = chain_.block_of(kOwnPort, began + 3 * kSecond);
   EXPECT_EQ(block.reason, Reason::kLateOrInjected);
   EXPECT_FALSE(block.intact);
+}
+
+TEST_F(Junk, Open_H901_HidesNoDropThoughItOutgrowsTheVerifier) {
+  service().limit_memory(32 << 20);
+  chain_.play = [](size_t /*hop*/, const Datagram& datagram) { return PlayedChain::serial(datagram) == 500; };
+  flood(200, 2 * kSecond);
+  const uint64_t told = chain_.findings()["drop tagger>firewall"];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(told, 1), "");
 }
 
 TEST_F(Junk, H902_IsToldThoughItsBacklogIsSkipped) {

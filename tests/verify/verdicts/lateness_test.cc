@@ -68,6 +68,7 @@ TEST_F(HeavyChain, ReadsAsBehindAfterAFailoverUntilItHasCaughtUp) {
   EXPECT_LT(rig_.lag(), kBehind);
 }
 
+// Open: K63
 TEST_F(HeavyChain, Open_K58_K63_LosesOnlyWhatItsTapsLost) {
   fail_over();
   rig_.tap(0).restart();

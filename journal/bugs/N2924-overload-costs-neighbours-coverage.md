@@ -1,0 +1,13 @@
+# N2924: Beside a lasting flood, other tenants keep 80 to 100% of their timely coverage, where they should keep 99%.
+
+Status: open
+Class: LATE
+
+**Found by.** A developer (a model), with `bench overload`. It is a regression: [the fixes of floods](../who-pays-for-a-flood.md#a-lasting-overload) left 68 to 94%, from 93 to 94%.
+
+**Cause.** Three were traced and mended: [N2922](N2922-growing-ring-stalls-server.md), [N2920](N2920-many-chains-fill-the-ring.md), and that a flooding tenant's chain carried the others' MACs.
+
+**Left.** With the first and last mended, three runs kept 80, 86 and 100%. Nearly all their loss was `tap_overflow`, which fits N2920. There is no run on a quiet machine since that was mended.
+The start of a flood can still make others late (K85).
+
+**Test.** `Shedding.Open_K85_N2924_*` shows that lateness, on a model.
