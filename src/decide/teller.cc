@@ -46,7 +46,8 @@ bool Teller::try_to_count(Half half, bool may_have_other) {
 
 void Teller::add(Half half, Fates& fates) {
   const bool is_lost_junk = !half.extra && !half.paired && fates.is_junk(half.entry);
-  half.lone &= !is_lost_junk || !matching_.is_near_forgotten(half);  // It may have turned up among the counted.
+  // It may have turned up among the counted.
+  half.lone &= !is_lost_junk || !matching_.is_near_forgotten(half);
   if (is_lost_junk && !half.near_gap && is_flooded(1)) {
     half.is_echo = chain_[half.hop].kind == Hop::kMirror;  // Its link's half may be among the counted.
     // A named extra half needs its twin, or it would read as an injection.
