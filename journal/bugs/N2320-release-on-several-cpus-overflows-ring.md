@@ -18,7 +18,8 @@ Five runs with `carries = "none"` lost nothing. Nor did four on a trunk that sen
 **Fix.** The limit counts all the queues of a frame's chains. And on a host with such a ring, a local sender's frame waits until other CPUs are through with what its chain's spell let go.
 A frame from a card counts as a part of that burst, and waits only if there is no room, since its CPU has a ring of its own to serve. The fence goes round once more for each packet let go, so that it outlasts the ring.
 
-**What failed.** To only count local senders' frames too passed the tester's script in 6 runs of 6, but not the test. What they had added kept the ring on the slow CPU after the fence was through.
+**What failed.** To only count local senders' frames too passed the tester's script in 6 runs of 6, but not the test. Probably what they had added kept the ring on the slow CPU after the fence was through.
+The test was at first unsteady, until its bridge sent no IGMP reports through the slow CPU.
 
 **Cost.** On such a host, a wait of a release's length for other CPUs' senders, and up to about 128 more laps of a fence for each spell.
 

@@ -20,6 +20,9 @@ If it stalls in between and lets a plug go after all, the queue becomes its own.
 
 **Ran.** That bench on four cores then had no violation in 12 runs. The 99th percentile of added delay had been about 51 ms in 15 of the 20 runs. It was now 4 to 19 ms, on a busier machine.
 
+The first command had no violation in six runs on a quiet machine at 79772c4a, which has N2860's and N2861's fixes too. Timely coverage was 99.4% (97.3 to 99.7), and 92,600 packets/s were covered a core (81,800 to 96,400).
+The three runs at 7b8ace19 had 99.4% (99.4 to 99.9) and 97,000. The two were not run side by side.
+
 **Wrong guesses.** The limit of 500 packets, the lab's sender, and the ifb device's several queues.
 
 **Test.** `SlowCpuGatesTest.N2581_*`. A first one looked for the reordering itself, and was unsteady both ways.
