@@ -104,7 +104,8 @@ void RingMemory::tend(Nanos now) {
   if (is_bulk && !large_ && now >= next_try_) {
     change_ = std::async(std::launch::async, grow, program_, state.large_bytes, stop_.get_token());
   } else if (large_ && !ring_.needs_large()) {
-    change_ = std::async(std::launch::async, withdraw, program_, state.large_bytes, std::move(large_), stop_.get_token());
+    change_ = std::async(std::launch::async, withdraw, program_, state.large_bytes, std::move(large_),
+                         stop_.get_token());
   }
 }
 

@@ -43,8 +43,8 @@ constexpr int kJammedToDisband = 2;
 constexpr Nanos kLeastWary = 8 * kSecond;
 constexpr Nanos kMostWary = 128 * kSecond;
 
-// A tenant that sends enough to be shed may soon be, or be late, and its guests' MACs would go with it. So for a
-// while another tenant's chain carries, if one has this many spaced packets a second.
+// A tenant that sends enough to be shed may soon be, or be late, and its guests' MACs would go with it. So
+// for a while another tenant's chain carries, if one has this many spaced packets a second.
 constexpr double kAmpleRate = 200;
 constexpr Nanos kFloodingFor = 30 * kSecond;
 

@@ -201,8 +201,8 @@ class VerifierShedding : public testing::Test {
           chain.unwatched += Shedder::kLookEvery;
           chain.shadow_until = now + 3 * kSecond;
         } else {
-          chain.backlog.emplace_back(now,
-                                     chain.rate * kStep * chain.cost * (now < chain.shadow_until ? shadow_cost : 1));
+          chain.backlog.emplace_back(
+              now, chain.rate * kStep * chain.cost * (now < chain.shadow_until ? shadow_cost : 1));
         }
         for (double left = kStep / static_cast<double>(chains.size()); left > 0 && !chain.backlog.empty();) {
           double& needed = chain.backlog.front().second;

@@ -68,11 +68,13 @@ CW_INLINE void note_fill(Crowding& crowding, Shared& state, __u64 used) {
 }
 
 // In the ring's second half, a slot may take only as much as it leaves free. So a flood of one chain costs
-// no record to those that send less. A tenant may take three times that, or its many chains would leave nothing.
+// no record to those that send less. A tenant may take three times that, or its many chains would leave
+// nothing.
 CW_INLINE bool has_share(SlotCounts& counts, Crowding& tenant, const Shared& state, __u64 used, __u64 room) {
   if (counts.shed != 0) return false;
   if (used < state.ring_bytes / 2) return true;
-  if (counts.own.bytes + used >= state.ring_bytes || tenant.bytes / 3 + used >= state.ring_bytes) return false;
+  if (counts.own.bytes + used >= state.ring_bytes || tenant.bytes / 3 + used >= state.ring_bytes)
+    return false;
   counts.own.bytes += room;
   tenant.bytes += room;
   return true;

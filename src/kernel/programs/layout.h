@@ -114,10 +114,10 @@ struct Crowding {
 
 // The counts of a slot are never reset.
 struct SlotCounts {
-  __u64 lost = 0;       // Wire packets that passed and are in no record.
-  __u64 told = 0;       // Of those, how many the reader knows of.
-  __u64 shed = 0;       // Set by the process. Its packets are then only counted as lost.
-  __u64 tenant = 0;     // Likewise. The slot whose `of_tenant` counts for all of its tenant's.
+  __u64 lost = 0;    // Wire packets that passed and are in no record.
+  __u64 told = 0;    // Of those, how many the reader knows of.
+  __u64 shed = 0;    // Set by the process. Its packets are then only counted as lost.
+  __u64 tenant = 0;  // Likewise. The slot whose `of_tenant` counts for all of its tenant's.
   Crowding own;
   Crowding of_tenant;
 };

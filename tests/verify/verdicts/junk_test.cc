@@ -115,7 +115,10 @@ class HarmedJunk : public CopiedJunk {
         const uint32_t all = found.packets + found.sequels;
         const bool is_junk = allows(found, Kind::kInject, "tagger>firewall");
         const bool is_drop = states(found, Kind::kDrop, "dpi>exit");
-        told[allows(found, kind, where) ? "harm" : is_junk ? "junk" : is_drop ? "drop" : format_line("", verdict, false)] += all;
+        told[allows(found, kind, where) ? "harm"
+             : is_junk                  ? "junk"
+             : is_drop                  ? "drop"
+                                        : format_line("", verdict, false)] += all;
         told["deeds"] += found.packets;
       }
     }
@@ -134,11 +137,13 @@ TEST_P(HarmedJunk, N2921_HidesNoDropIfItIsAltered) {
 }
 
 TEST_P(HarmedJunk, N2921_HidesNoDropIfItIsLedRound) {
-  expect_all_told(Kind::kReroute, "ids", [this](Datagram datagram) { chain_.deliver(kLink, std::move(datagram)); });
+  expect_all_told(Kind::kReroute, "ids",
+                  [this](Datagram datagram) { chain_.deliver(kLink, std::move(datagram)); });
 }
 
 TEST_P(HarmedJunk, N2921_HidesNoDropIfItIsHeldTooLong) {
-  expect_all_told(Kind::kDrop, "firewall>ids", [this](Datagram datagram) { chain_.deliver(2, std::move(datagram), kSecond); });
+  expect_all_told(Kind::kDrop, "firewall>ids",
+                  [this](Datagram datagram) { chain_.deliver(2, std::move(datagram), kSecond); });
 }
 
 TEST_F(Junk, N2760_LeavesNoBlockVouchedForThatItMayHoldAForgeryOf) {

@@ -59,7 +59,9 @@ INSTANTIATE_TEST_SUITE_P(, Completeness,
 // Answers that are slow on their way back make the taps' times seem later than they were.
 TEST(Freshness, N1951_AllowsForTheClocksThatPlacedTheOldestBlock) {
   PlayedChain chain;
-  chain.world.network().filter = [](const sim::Packet& packet) { return packet.is_reply ? 60 * kMillisecond : 0; };
+  chain.world.network().filter = [](const sim::Packet& packet) {
+    return packet.is_reply ? 60 * kMillisecond : 0;
+  };
   chain.world.run_for(60 * kSecond);
   chain.ledger().down = true;
   const Nanos left_by = chain.verifier->now() + kMillisecond;
