@@ -1,6 +1,6 @@
 # N3020: A quick receiver that takes about 2 s to connect to gets only one incident for each connection.
 
-Status: open
+Status: fixed
 Class: LATE
 
 **Found by.** A tester (a model), on the real programs of 415bac47.
@@ -13,3 +13,5 @@ After 45 s a syslog receiver had 106 of their incidents, and a webhook 114. A sy
 A slow name server, or a first address that drops packets (3 s), should do the same.
 
 **Test.** `tests/bugs/clients/slow_connection_shrinks_batches.py`, also with `--webhook`, which is expected to fail.
+
+**Fix.** The time to reach the receiver is left out of a batch's time. The script is now marked as fixed.

@@ -1,6 +1,6 @@
 # N3021: Once one implied spare is written into the settings, new bundles leave out all the others.
 
-Status: open
+Status: fixed
 Class: CAUTIOUS
 
 **Found by.** A tester (a model), on the real programs of 415bac47. It is left of N2844, and 518afbab has it too.
@@ -11,3 +11,5 @@ The control lists a new spare, and all five stay. operations.md: "They stay when
 **Cause.** Only read. `imply_spares` adds the listed name a second time. The check then fails, and it drops every implied spare.
 
 **Test.** `tests/bugs/operator/listing_one_spare_drops_the_others.py`, which is expected to fail.
+
+**Fix.** A name that is listed is passed over, and the others stay. The script is now marked as fixed.

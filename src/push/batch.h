@@ -22,6 +22,7 @@ struct Batch {
 struct Receipt {
   size_t delivered = 0;  // The receiver has taken this many of the first incidents.
   std::string error;     // Why not all. Empty if the rest may follow at once.
+  Nanos connecting = 0;  // How long it took to reach the receiver, if it did.
 };
 
 // Delivers a batch, and calls back later on the caller's thread.

@@ -73,6 +73,7 @@ class Errand : public std::enable_shared_from_this<Errand> {
     try {
       co_await connect(std::move(*addresses));
       co_await shake_hands();
+      receipt_.connecting = io::monotonic_now() - began_;
       if (batch_.receiver.protocol == Receiver::Protocol::kWebhook) {
         co_await post_each();
       } else {
@@ -245,6 +246,7 @@ class Errand : public std::enable_shared_from_this<Errand> {
   }
 
   const Batch batch_;
+  const Nanos began_ = io::monotonic_now();
   const std::shared_ptr<asio::ssl::context> tls_;
   asio::ssl::stream<tcp::socket> stream_;
   asio::steady_timer deadline_{stream_.get_executor()};

@@ -126,7 +126,7 @@ void Subscription::send(News news) {
 
 // Syslog takes all of a batch or none, so the batch must suit the receiver's speed.
 void Subscription::pace(ptrdiff_t sent, Nanos began, const Receipt& receipt) {
-  const Nanos took = std::max(world_.runtime.now() - began, kMillisecond);
+  const Nanos took = std::max(world_.runtime.now() - began - receipt.connecting, kMillisecond);
   const ptrdiff_t fitting = std::max<ptrdiff_t>(sent * kTimeForABatch / took, 1);
   most_at_once_ = took > 2 * kTimeForABatch ? fitting : std::max(most_at_once_, 2 * sent);
   if (receipt.delivered > 0) busy_from_ = std::min(busy_from_, began);

@@ -109,6 +109,7 @@ void imply_spares(Settings& settings, int first_port) {
   Settings with_spares = settings;
   for (const NodeSettings& ledger : settings.nodes) {
     if (ledger.role != Role::kLedger || hosts.erase(ledger.host) == 0) continue;
+    if (settings.find(ledger.name + "-spare") != nullptr) continue;
     std::error_code unreadable;
     if (lists_one && !fs::exists(settings.data.identity(ledger.name + "-spare"), unreadable)) continue;
     NodeSettings& spare = with_spares.nodes.emplace_back(make_node(

@@ -3,7 +3,7 @@
 With `--webhook` it is a webhook. With `--control` it takes 0.3 s.
 """
 
-# Open: N3020
+# Fixed: N3020
 
 import socket
 import sys

@@ -3,7 +3,7 @@
 With `--control` the listed spare is a new one, on a machine of its own.
 """
 
-# Open: N3021
+# Fixed: N3021
 
 import pathlib
 import subprocess
