@@ -14,4 +14,4 @@ A slow name server, or a first address that drops packets (3 s), should do the s
 
 **Test.** `tests/bugs/clients/slow_connection_shrinks_batches.py`, also with `--webhook`, which is expected to fail.
 
-**Fix.** The time to reach the receiver is left out of a batch's time. The script is now marked as fixed.
+**Fix.** The time to reach the receiver is left out of a batch's time. Our first try missed that syslog waits a round trip more for a refusal, and the script still failed. The script is now marked as fixed.

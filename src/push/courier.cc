@@ -73,8 +73,10 @@ class Errand : public std::enable_shared_from_this<Errand> {
     try {
       co_await connect(std::move(*addresses));
       co_await shake_hands();
+      const bool is_webhook = batch_.receiver.protocol == Receiver::Protocol::kWebhook;
+      if (!is_webhook) co_await await_refusal();
       receipt_.connecting = io::monotonic_now() - began_;
-      if (batch_.receiver.protocol == Receiver::Protocol::kWebhook) {
+      if (is_webhook) {
         co_await post_each();
       } else {
         co_await log_all();
@@ -204,6 +206,7 @@ class Errand : public std::enable_shared_from_this<Errand> {
 
   // In TLS 1.3 a receiver's refusal comes after the handshake has ended here.
   asio::awaitable<void> await_refusal() {
+    limit_step(kStepLimit);
     asio::steady_timer pause(wire().get_executor(), round_trip_ + kTimeToRefuse);
     using asio::experimental::awaitable_operators::operator||;
     boost::system::error_code error;
@@ -224,7 +227,6 @@ class Errand : public std::enable_shared_from_this<Errand> {
     std::string frames;
     for (const Json& incident : batch_.incidents) frames += syslog_frame(incident, io::wall_now());
     limit_step(kStepLimit);
-    co_await await_refusal();
     co_await asio::async_write(stream_, asio::buffer(frames), use_awaitable);
     boost::system::error_code error;
     auto quietly = asio::redirect_error(use_awaitable, error);

@@ -191,6 +191,7 @@ class OutOfTouch : public FirstChain {
   bool is_current_after(Nanos time) {
     world_.run_for(time);
     const auto [process, machine] = leader();
+    if (machine == nullptr) return false;
     const ledger::Age age = machine->age(1, process->now());
     return age > 0 && age < 2000;
   }
@@ -239,7 +240,8 @@ TEST_P(NewChain, N2682_IsToldAsStalledIfNoVerifierTakesItUp) {
   for (Cluster::Node* node : cluster_.nodes_in(pb::NodeSpec::VERIFIER)) node->process->kill();
   world_.run_for(60 * kSecond);
   ASSERT_NE(record().group(), 0);
-  EXPECT_EQ(leader().second->chain(1).head().stalls(), 1);
+  const ledger::Machine* machine = leader().second;
+  ASSERT_TRUE(machine != nullptr && machine->chain(1).head().stalls() == 1);
   for (Cluster::Node* node : cluster_.nodes_in(pb::NodeSpec::VERIFIER)) node->process->start();
   cluster_.send_traffic(3 * kSecond);
   world_.run_for(15 * kSecond);
