@@ -13,3 +13,5 @@ In 600 of a tester's random chains, with at most one deed each, 16 blamed a wron
 `Dissected::cut_out` makes the packet that an offload would. Its IP id is a guess, so a later frame may have any id that the merged one allowed.
 
 Two of those four were [N2941](bugs/N2941-shifted-segment-taken-for-later-ones.md). One was a joined frame that arrived altered in the same size, and so was not divided. One was a cut-out packet that kept its translated connection.
+
+A function's merged frame that cannot be tied is now cut too, if one of its first two segments can be. After that, none of 1,200 chains blamed a wrong hop or told a deed twice. In 11 the deed got no finding, and no harmed packet was vouched for.

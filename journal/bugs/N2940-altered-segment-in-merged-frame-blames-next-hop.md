@@ -13,4 +13,4 @@ Class: WRONG
 
 **Cost.** None known.
 
-**Test.** `MergedDeeds.N2940_*`.
+**Test.** `MergedDeeds.N2940_*`, which fails without the fix. The random chains that first showed the bug pass.

@@ -13,4 +13,4 @@ Class: WRONG
 
 **Cost.** None known.
 
-**Test.** `MergedDeeds.N2941_*`.
+**Test.** `MergedDeeds.N2941_*`, which fails without the fix. The random chains that first showed the bug pass.
