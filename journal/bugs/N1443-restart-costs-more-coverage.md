@@ -8,3 +8,6 @@ Class: CAUTIOUS
 **Cause.** Vouching starts again only 400 ms after a gap's shadow has ended by counts. An honest hop may hold an unlogged twin for that long, so a shorter wait would vouch for more dropped copies.
 
 **Test.** `RestartCost.Open_N1443_IsUnderOnePointFourSecondsOnAverage`.
+
+**Proposed as not a bug.** A developer (a model) argues so. The brief says that a fault may cost coverage, and gives a tap's trouble its own time and 3 s. A restart of 0.2 s may so cost 3.2 s, and costs 1.8 s at most.
+The 1.4 s was a measurement of a release that vouched for dropped copies in that time, which promise 3 forbids.

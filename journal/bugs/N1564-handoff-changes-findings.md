@@ -31,3 +31,8 @@ The test now prints the findings that differ.
 A second model agreed to the class: a reading is added, and the true deed is listed either way.
 
 **Test.** That one, unchanged. It is not marked as open, since it nearly always passes.
+
+**Proposed as not a bug.** A developer (a model) argues that no promise is broken. Promise 7 asks that a move report no block twice and skip none, and promise 5 that a saved verdict never change.
+One cluster judges each finding once, so no reader sees two lists. They differ only between two clusters that read the same logs, and only by a reading that is impossible: the edge lies 3 s or 30 s from
+where it is possible, and the clocks differ by 0.1 s. Nor can the edge be removed. Whether an extra packet left before another entered is a question about two taps' clocks, which each owner measures anew.
+A rule that sometimes omits the reading has a threshold, and some logs lie on it. Only listing `or modify` on every drop and injection has none. We weighed moving the drop's edge to 30 s too, and did not: it would blur 27 s of honest drops only to steady a test.

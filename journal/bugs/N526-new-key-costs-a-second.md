@@ -28,3 +28,6 @@ until its blocks are decided, which changes the taps' protocol. See [settings-ch
 **Cost.** None.
 
 **Reopened.** This entry was "a new key leaves about a second without a clean verdict, where the manual says half", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A new key still leaves up to 1 s with no clean verdict, where its fix claims half a second. **Marked fixed, but its script is still `Open`,** and the known issues omit it.
+
+**Proposed as not a bug.** A developer (a model) argues so. A round's MAC travels in the next round, so a log's last round has none, and by promise 3 it may not be clean. Those blocks are `intact`, and every deed in them is told
+(`Changes.EveryDropAroundANewKeyIsTold`). The brief sets no bound on a key's cost in coverage; the half second was a measurement in an old manual. To gain it, a tagger would have to carry the old log's MACs in the new one. That was not tried.
