@@ -1,6 +1,6 @@
 # H105: A packet that a link holds across a new path, or a new `drop` or `send` selector, is counted as a drop and again as an injection.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run.
@@ -13,6 +13,9 @@ Class: WRONG
 
 **Fix.** The core goes on across a permission, now also `nat` and `normalize`, and a second key keeps the former one.
 
-**What is left.** A new core still forgets what a link has lost.
+**Second fix.** The last checkpoint of a path has the names of the packets that it proved missing, and the next core takes them at every hop. One that turns up is a sequel.
+If there were over 1,024, or the key has changed too, every extra packet of the next 33 s is one, which is [U16](U16-about-30-s-after-upgrade.md). Doing that after every new path would have left injections uncounted on any chain that loses a packet now and then.
 
-**Test.** `Changes.H105_*`, and `ANewCore.Open_H105_*` for what is left.
+**Cost.** Up to 9 KB in that checkpoint.
+
+**Test.** `Changes.H105_*`, and `ANewCore.H105_*`, which failed without the second fix.

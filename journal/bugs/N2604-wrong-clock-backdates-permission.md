@@ -1,6 +1,6 @@
 # N2604: If a gateway's clock is 2 s off, forbidden drops in a verifier's backlog get no finding before a new `may_drop`, and are of unknown contents.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of d532ee2e.
@@ -15,6 +15,9 @@ It is a regression: at 27175e74 they were untold too, but read `settings_changed
 
 **Fix.** Between the earliest and the latest time of such a change, what only the permission allows now reads `settings_changed`. That ends the regression.
 
-**What is left.** The drops get no finding. Nor does anything in a backlog before a new path that cannot be dated. We weighed two bounds that need no wall clock. A tap's last sync is 4 to 8 s old. A verifier's lease, as a lower bound, accused falsely in a simulated seed where news came late. Next to try: group 0 sends each change's age, by its own steady clock.
+**Second fix.** Each replica of group 0 notes on its steady clock when a change reached it, and tells the verifier how long ago that was: [dating-a-change.md](../dating-a-change.md).
+The verifier holds the wall clocks' date to those bounds, and needs no tap to agree. If that replica has restarted too, [N2880](N2880-restarted-replica-cannot-date-a-change.md) is left.
 
-**Test.** `tests/finds/history/wrong_clock_backdates_permission.py` shows what is left, and `AnUndatedChange.N2604_*` the doubt.
+**Cost.** About 15 bytes in a sync for each change that a verifier has yet to pass.
+
+**Test.** `Earlier.N2604_*` and `AnUndatedChange.N2604_GoesBy*` failed without the second fix. The tester's script passed on the real programs, with killed and with paused verifiers (1 run each).

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/version.h"
+#include "control/change_times.h"
 #include "control/path.h"
 #include "control/protocol.h"
 
@@ -61,6 +62,7 @@ pb::SyncRequest Agent::request() const {
 }
 
 void Agent::on_update(pb::SyncUpdate update, Nanos asked_at) {
+  place_change_times(update, asked_at, runtime_.now());
   if (is_tap(self_.role())) changeover_.sift(update, directory_);
   if (update.mark().revision() > mark_.revision()) mark_ = update.mark();
   answered_ = true;

@@ -122,6 +122,7 @@ pb::SyncUpdate SyncServer::update_for(const pb::NodeSpec& node, uint64_t revisio
   const ClusterState* state = state_on(host_);
   if (state == nullptr || !router_.serves(node.role())) return router_.redirect(node.role());
   pb::SyncUpdate news = news_for(*state, node, revision);
+  if (node.role() == pb::NodeSpec::VERIFIER) change_times_.tell(news, runtime_.now());
   if (node.role() == pb::NodeSpec::LEDGER) {
     for (const std::string& name : state->ledgers()) {
       const Roster::Entry* heard = roster_.find(name);
@@ -132,14 +133,16 @@ pb::SyncUpdate SyncServer::update_for(const pb::NodeSpec& node, uint64_t revisio
 }
 
 void SyncServer::on_applied(const std::set<std::string>& touched) {
-  for (const std::string& node : touched) held_.review(node);
   const ClusterState* state = state_on(host_);
+  if (state != nullptr) change_times_.on_applied(*state, runtime_.now());
+  for (const std::string& node : touched) held_.review(node);
   const uint64_t changed_at = state == nullptr ? 0 : last_change_for_everyone(*state);
   std::exchange(told_everyone_at_, changed_at) == changed_at ? held_.review_watchers() : held_.review_all();
 }
 
 void SyncServer::tick() {
   raft::after_beats(runtime_, 1, [this] { tick(); });
+  change_times_.on_beat(host_.status(kControlGroup), runtime_.now());
   router_.reroute(held_);
   if (const ClusterState* state = state_on(host_); state != nullptr && state->nodes().size() < roster_.size())
     roster_.forget_all_but(*state);

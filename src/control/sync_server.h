@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/change_times.h"
 #include "control/machine.h"
 #include "control/sync_router.h"
 
@@ -28,6 +29,7 @@ class SyncServer {
   HeartbeatRelay relay_;
   SyncRouter router_;
   HeldSyncs held_;
+  ChangeTimes change_times_;
   uint64_t told_everyone_at_ = 0;  // A revision.
 };
 

@@ -96,6 +96,8 @@ void Core::expect_rename(NextName next_name) { state_->next_name = std::move(nex
 bool Core::idle() const { return state_->idle(); }
 size_t Core::bytes() const { return state_->bytes(); }
 size_t Core::told_bytes() const { return state_->told_bytes(); }
+std::vector<uint64_t> Core::lost() const { return state_->lost(); }
+void Core::add_lost(std::span<const uint64_t> names) { state_->add_lost(names); }
 void Core::forget_told() { state_->forget_told(); }
 void Core::rename(const std::function<void(Names&)>& rename) { state_->rename(rename); }
 

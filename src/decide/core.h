@@ -83,6 +83,11 @@ class Core {
   size_t told_bytes() const;
   void forget_told();
 
+  // The names of the packets that were proven missing, and may yet turn up. The core of the next path takes
+  // them, so that none is counted again at any of its hops.
+  std::vector<uint64_t> lost() const;
+  void add_lost(std::span<const uint64_t> names);
+
   // All that has been taken in, with times relative to now(). It names no other sighting. A core that loads
   // it, and is given each source's sightings from taken() on and the gaps past now(), puts out what this one
   // would. Blocked, missing and extra packets get about `most_bytes`, and older ones are left out as if the

@@ -149,6 +149,9 @@ class Counter {
   // Whether several sources send into it, or it sends to several. Two directions count as two.
   void set_branched(bool is_branched) { is_branched_ = is_branched || rules_.back != 0; }
 
+  const Recall& lost() const { return lost_; }
+  void add_lost(uint64_t name, Nanos now) { lost_.add(name, now + kStallLimit, now); }
+
   bool is_branched() const { return is_branched_; }
   bool may_drop() const { return rules_.may_drop; }
   Nanos shadow_until() const;

@@ -10,7 +10,8 @@ namespace {
 constexpr int64_t kWorkPerHalf = 32;
 constexpr int64_t kMostWork = 200'000;
 constexpr size_t kMostExcused = 4096;
-constexpr int64_t kGlance = 64;  // What a look for a free mate may always spend.
+constexpr size_t kMostFiltered = 32 << 10;  // Names of forgotten missing halves, at 3 bytes each.
+constexpr int64_t kGlance = 64;             // What a look for a free mate may always spend.
 
 // No half comes later than this after one that it fits, unless it is of a stream that did not drain.
 constexpr Nanos kKept = kLateLimit + 2 * kStallLimit;
@@ -47,7 +48,9 @@ bool Matching::fit(const Half& a, const Half& b) const {
 }
 
 bool Matching::is_near_forgotten(const Half& half) const {
-  return half.from <= forgotten_to_[!half.extra] + (half.extra ? kLateLimit : 0);
+  if (half.from <= forgotten_to_[!half.extra]) return true;
+  return half.extra && (forgotten_missing_.may_have(half.names.digest, half.from) ||
+                        forgotten_missing_.may_have(half.names.family, half.from));
 }
 
 // The best kind of mate comes first. That changes only the names of findings.
@@ -152,8 +155,29 @@ Matching::Number Matching::add(const Half& half, News& news) {
 
 void Matching::pass_over(const Half& half, News news) {
   budgets_.add(half, news);
-  for (Nanos* to : {&forgotten_to_[half.extra], &forgotten_free_to_[half.extra]})
-    *to = std::max(*to, half.to);
+  note_forgotten(half, true, false);
+}
+
+void Matching::note_forgotten(const Half& half, bool is_free, bool keeps_name) {
+  const auto note = [&](Nanos& forgotten_to) { forgotten_to = std::max(forgotten_to, half.to); };
+  note(forgotten_to_[half.extra]);
+  if (is_free) note(forgotten_free_to_[half.extra]);
+  if (half.extra) return;
+  const Nanos until = half.to + kLateLimit;
+  const auto add = [&](uint64_t name) {
+    if (keeps_name && !forgotten_missing_.is_open() && forgotten_missing_.size() < kMostFiltered)
+      forgotten_missing_.open(kMostFiltered / 16);
+    keeps_name&& forgotten_missing_.is_open() ? forgotten_missing_.add(name, until)
+                                              : forgotten_missing_.add_any(until);
+  };
+  add(half.names.digest);
+  if (half.names.family != half.names.digest) add(half.names.family);
+}
+
+void Matching::shrink_filters(size_t bytes) {
+  if (filter_bytes() > bytes)
+    forgotten_missing_ = forgotten_missing_.shrunk(8 * static_cast<double>(bytes) /
+                                                   static_cast<double>(forgotten_missing_.size()));
 }
 
 // Looks, breadth first, for a path that ends at a free half, and on which every second step is a pair.
@@ -330,11 +354,9 @@ Matching::Number Matching::find_wanting(const Half& missing) const {
   return find(missing, kWantsClue, work, [](Number) { return true; });
 }
 
-void Matching::forget(Number number) {
+void Matching::forget(Number number, bool keeps_name) {
   const Node& node = nodes_.at(number);
-  const auto note = [&](Nanos& forgotten_to) { forgotten_to = std::max(forgotten_to, node.half.to); };
-  note(forgotten_to_[node.half.extra]);
-  if (node.is_free()) note(forgotten_free_to_[node.half.extra]);
+  note_forgotten(node.half, node.is_free(), keeps_name);
   list(number, node, false);
   nodes_.erase(number);
   excused_.erase(number);
@@ -342,15 +364,18 @@ void Matching::forget(Number number) {
 
 void Matching::forget(Nanos now, size_t most, Number keep) {
   budgets_.forget(now - kKept);
-  while (excused_.size() > std::min(kMostExcused, most / 2)) forget(*excused_.begin());
+  // Only a stream that did not drain reaches back so far.
+  forgotten_missing_.add_any(std::min(forgotten_missing_.until(), now - kKept + kLateLimit));
+  while (excused_.size() > std::min(kMostExcused, most / 2)) forget(*excused_.begin(), true);
   while (!nodes_.empty() && nodes_.begin()->first < keep &&
          (nodes_.size() > most || nodes_.begin()->second.half.to + kKept <= now))
-    forget(nodes_.begin()->first);
+    forget(nodes_.begin()->first, nodes_.begin()->second.half.to + kKept > now);
 }
 
 size_t Matching::bytes() const {
   constexpr size_t kLinks = 4 * sizeof(void*);
-  return nodes_.size() * (sizeof(Node) + kLinks) + index_.size() * (sizeof(Listing) + kLinks);
+  return nodes_.size() * (sizeof(Node) + kLinks) + index_.size() * (sizeof(Listing) + kLinks) +
+         filter_bytes();
 }
 
 void Matching::set_rules(int hop, const Rules& rules) {
@@ -362,6 +387,7 @@ void Matching::set_rules(int hop, const Rules& rules) {
 }
 
 void Matching::rename(const std::function<void(Names&)>& rename) {
+  forgotten_missing_.lose_names();
   for (auto& [number, node] : nodes_) {
     list(number, node, false);
     rename(node.half.names);
@@ -381,6 +407,9 @@ void Matching::transfer(Archive& archive) {
   work_ = kMostWork - spent;
   for (Nanos& to : forgotten_to_) archive.time(to);
   for (Nanos& to : forgotten_free_to_) archive.time(to);
+  if (forgotten_to_[0] != kLongAgo)
+    archive.format() > 2 ? forgotten_missing_.transfer(archive)
+                         : forgotten_missing_.add_any(forgotten_to_[0] + kLateLimit);
   budgets_.transfer(archive);
   const int last_hop = static_cast<int>(shapes_.size()) - 1;
   for (Number number = kNone; count > 0 && archive.ok(); --count) {

@@ -426,6 +426,7 @@ void Core::State::save_newest(Archive& archive, size_t recalled, size_t halves, 
     counters.emplace(where, counter.shed_copy(recalled, bits, next_name));
   Teller teller = teller_;
   teller_.forget(now, halves);
+  teller_.shrink_filters(filter_bytes - std::min<size_t>(filter_bytes, filtered * Forgotten::kBits / 8));
   counters_.swap(counters);
   transfer(archive);
   counters_.swap(counters);
@@ -433,7 +434,7 @@ void Core::State::save_newest(Archive& archive, size_t recalled, size_t halves, 
 }
 
 Core::State::Sizes Core::State::sizes() const {
-  Sizes sizes{.halves = teller_.size()};
+  Sizes sizes{.halves = teller_.size(), .filter_bytes = teller_.filter_bytes()};
   for (const auto& [where, counter] : counters_) {
     sizes.inside += counter.inside();
     sizes.unindexed += counter.unindexed();
@@ -470,6 +471,19 @@ size_t Core::State::bytes() const {
   for (const auto& [source, log] : logs) bytes += log.bytes();
   for (const auto& [where, counter] : counters_) bytes += sizeof counter + counter.bytes();
   return bytes;
+}
+
+std::vector<uint64_t> Core::State::lost() const {
+  std::set<uint64_t> names;
+  for (const auto& [where, counter] : counters_)
+    counter.lost().for_each([&](uint64_t name) { names.insert(name); });
+  return {names.begin(), names.end()};
+}
+
+void Core::State::add_lost(std::span<const uint64_t> names) {
+  for (auto& [where, counter] : counters_) {
+    for (const uint64_t name : names) counter.add_lost(name, now);
+  }
 }
 
 void Core::State::rename(const std::function<void(Names&)>& rename) {

@@ -28,6 +28,8 @@ class Core::State {
   size_t bytes() const;
   size_t told_bytes() const { return teller_.told_bytes(); }
   void forget_told() { teller_.forget(now, 0); }
+  std::vector<uint64_t> lost() const;
+  void add_lost(std::span<const uint64_t> names);
   void rename(const std::function<void(Names&)>& rename);
 
   // Saves only so many recalled packets of each list, and so many halves.

@@ -44,6 +44,8 @@ class Teller {
   Place first_beside(Source tagger) const;
   size_t size() const { return matching_.size(); }
   size_t bytes() const { return matching_.bytes(); }
+  size_t filter_bytes() const { return matching_.filter_bytes(); }
+  void shrink_filters(size_t bytes) { matching_.shrink_filters(bytes); }
   size_t told_bytes() const { return bytes() / std::max<size_t>(size(), 1) * (size() - untold_.size()); }
   void rename(const std::function<void(Names&)>& rename) { matching_.rename(rename); }
   void transfer(Archive& archive, Fates& fates, Nanos now);

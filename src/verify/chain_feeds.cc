@@ -8,6 +8,8 @@ namespace {
 
 constexpr Nanos kAllTapsSilent = 2 * kSecond;
 constexpr Nanos kOneTapSilent = 10 * kSecond;
+// A tap that was cut off for that long answers only after a pull's timeout and a backoff.
+constexpr Nanos kFormerTapSilent = kOneTapSilent + 4 * kSecond;
 constexpr Nanos kMissed = 500 * kMillisecond;  // Two sweeps.
 constexpr Nanos kHeardWithin = recover::Change::kHeardWithin;
 
@@ -146,7 +148,7 @@ void ChainFeeds::expect_end(const pb::Chain& latest, Nanos now) {
   const std::vector<const pb::Tap*> taps = taps_of(latest);
   for (Point& point : points_) {
     const auto same = std::ranges::find(taps, point.node, &pb::Tap::node);
-    point.patience = same == taps.end()                                ? kOneTapSilent
+    point.patience = same == taps.end()                                ? kFormerTapSilent
                      : (*same)->rpc_address() == point.link->address() ? kForever
                                                                        : kHeardWithin;
   }
@@ -254,7 +256,7 @@ bool ChainFeeds::have_read_to_end() const {
 
 bool ChainFeeds::is_given_up(const Point& point, Nanos now) const {
   return point.patience < kForever && now - kHeardWithin >= ending_since_ &&
-         point.link->last_heard() < now - point.patience;
+         std::max(point.link->last_heard(), linked_at_) < now - point.patience;
 }
 
 // A tap that is down, has restarted or has not heard never says that its log has ended.

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/point.h"
+#include "packet/digester.h"
 #include "tap/log.h"
 #include "verify/entry.h"
 #include "verify/lost_time.h"
@@ -36,6 +37,18 @@ void end_at_removal(Nanos removed_at, decide::Output& output) {
   }
 }
 
+uint64_t print_of_key(const pb::Chain& chain) {
+  const auto key = Key::from_bytes(chain.key());
+  return key ? packet::Digester(*key).digest_of({}) | 1 : 0;
+}
+
+std::optional<Checkpoint::Lost> lost_by(const decide::Core& core, const pb::Chain& named_by) {
+  std::vector<uint64_t> names = core.lost();
+  if (names.empty()) return std::nullopt;
+  if (names.size() > Checkpoint::Lost::kMost) return Checkpoint::Lost();
+  return {{print_of_key(named_by), std::move(names)}};
+}
+
 // Under other settings a checkpoint says nothing of the logs, but its findings are still to be told.
 Checkpoint for_settings(Checkpoint saved, const recover::Span& span) {
   if (!saved.fits(span)) saved.place = {};
@@ -55,6 +68,8 @@ recover::Recovery::Options recovery_options(const recover::Span& span, const Cha
           .lost_because = !span.has_version(mark.settings_version) && !mark.stands_in()
                               ? Reason::kSettingsChanged
                               : Reason::kTapBlind,
+          .lacks_lost = options.checkpoint.lost &&
+                        options.checkpoint.lost->key_print != print_of_key(*span.changes().front().chain),
           .began = options.began,
           .doubt_until = std::max(options.doubt_until, rereads ? options.began : kLongAgo),
           .saved = place,
@@ -118,6 +133,7 @@ struct ChainVerifier::Parts {
     }
     if (!start) return false;
     if (!core) core.emplace(shape, start->time);
+    if (saved.lost) core->add_lost(saved.lost->names);
     began_at = start->time;
     std::multimap<decide::Source, Checkpoint> shares;
     for (size_t index = 1; Checkpoint & other : std::exchange(saved.others, {})) {
@@ -416,6 +432,7 @@ Checkpoint ChainVerifier::checkpoint() {
   if (core.now() > parts.logs_end.hi) {
     checkpoint.place = {};
     checkpoint.core.clear();
+    checkpoint.lost = lost_by(core, parts.recovery.named_by());
   }
   return checkpoint;
 }

@@ -95,6 +95,16 @@ struct Checkpoint {
   // As in `place`, if any is set, and on its tap's clock. What the tap missed up to then has its strays.
   std::vector<Nanos> recorded_until;
 
+  // Once a path is finished with: as Core::lost(), by the key of this print. It is 0 if they were too many.
+  struct Lost {
+    static constexpr size_t kMost = 1024;
+    uint64_t key_print = 0;
+    std::vector<uint64_t> names;
+
+    bool operator==(const Lost&) const = default;
+  };
+  std::optional<Lost> lost;
+
   ClockNote clocks;  // The ChainList keeps it, since a ChainVerifier knows no clock.
 
   std::vector<Checkpoint> others;  // For each further tagger, only its members from `now` to `strays`.

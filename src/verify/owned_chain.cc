@@ -204,7 +204,7 @@ bool OwnedChain::date_next_path() {
   if (!heard_in_time && !is_dated && logs_ended_at_ == kForever) return false;
   const Nanos from = heard_in_time ? next_path_->heard + recover::Change::kHeardWithin
                      : is_dated    ? next_path_->not_before(tap_heard) + recover::Change::kHeardWithin
-                                   : next_path_->vouched;
+                                   : next_path_->surely_after(tap_heard);
   give([from, now = host_.runtime.now()](ChainVerifier& verifier) { verifier.outdate(from, now); });
   return is_outdated_ = true;
 }

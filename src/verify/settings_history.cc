@@ -19,10 +19,15 @@ bool SettingsHistory::learn(std::span<const pb::Chain> earlier, const pb::Chain&
 bool SettingsHistory::add(const pb::Chain& settings, Moment moment) {
   const pb::Chain* last = changes_.empty() ? nullptr : changes_.back().chain.get();
   if (last != nullptr && order_of(settings) <= order_of(*last)) return false;
-  const Nanos age = moment.wall - settings.changed_at();
+  Nanos date = settings.changed_at() == 0 ? kLongAgo : moment.now - (moment.wall - settings.changed_at());
+  const pb::Chain::Made& made = settings.made();
+  if (settings.has_made()) date = std::min(std::max(date, made.after()), made.by());
+  const auto chain = std::make_shared<pb::Chain>(settings);
+  chain->clear_made();
   changes_.push_back(
-      {.chain = std::make_shared<pb::Chain>(settings),
-       .date = settings.changed_at() == 0 ? kLongAgo : moment.now - age,
+      {.chain = chain,
+       .date = date,
+       .made_after = settings.has_made() ? made.after() : kLongAgo,
        .vouched = std::min(moment.now, moment.lease_end),
        .heard = moment.now,
        .follows = last != nullptr && settings.instances_version() - last->instances_version() ==

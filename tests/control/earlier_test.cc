@@ -26,6 +26,42 @@ TEST(Earlier, H101_OnlyTheVerifierGetsThemAndNoGatewayAnyKey) {
   EXPECT_THAT(news_for(*fleet.state(), gateway, 0).SerializeAsString(), Not(HasSubstr(first_key)));
 }
 
+TEST(Earlier, N2604_AVerifierThatHearsLateLearnsWhenEachChangeWasMade) {
+  fleet::Started fleet({.servers = 6}, 1);
+  const Nanos made = fleet.world().now();
+  for (int count = 0; count < 2; ++count) fleet.rotate_key(fleet::chain_spec(0, 0).name());
+  for (const std::string& ledger : fleet.ledgers()) fleet.process(ledger).step_wall(5 * kSecond);
+  fleet.world().run_for(5 * kSecond);
+  fleet.drain(fleet.state()->chain(1)->verifier());
+  fleet.world().run_for(10 * kSecond);
+  const std::string heir = fleet.state()->chain(1)->verifier();
+  const Nanos then = fleet.process(heir).now() - (fleet.world().now() - made);
+  const pb::ChainRecord& record = *fleet.agent(heir).directory().find_chain(1);
+  for (const pb::Chain& chain : {record.earlier(1), record.chain()}) {
+    EXPECT_NEAR(chain.made().after() - then, -300 * kMillisecond, 350 * kMillisecond);
+    EXPECT_NEAR(chain.made().by() - then, 100 * kMillisecond, 110 * kMillisecond);
+  }
+}
+
+TEST(Earlier, N2881_AChangeThatWouldPushOutUnreadSettingsIsRefused) {
+  fleet::Started fleet({.servers = 6}, 0);
+  pb::ChainSpec spec = fleet::watched(fleet::chain_spec(0, 0));
+  const auto change = [&] {
+    spec.mutable_functions(0)->set_may_send(!spec.functions(0).may_send());
+    return fleet.apply(spec);
+  };
+  for (int count = 0; count <= kMostUnjudged; ++count) ASSERT_TRUE(change());
+  const auto refused = change();
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, HasSubstr("has yet to catch up"));
+  pb::ControlCommand command;
+  command.mutable_rotate_key()->set_name(spec.name());
+  EXPECT_FALSE(fleet.submit(command));
+  spec.mutable_functions()->RemoveLast();
+  EXPECT_TRUE(fleet.apply(spec));
+  EXPECT_EQ(fleet.state()->chain(1)->earlier(0).version(), 1);
+}
+
 TEST(Earlier, H202_ATapThatHasLeftHearsWhoMayReadItsLogs) {
   fleet::Started fleet({.servers = 6}, 0);
   pb::ChainSpec spec = fleet::watched(fleet::chain_spec(0, 0));

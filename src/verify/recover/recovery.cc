@@ -388,7 +388,13 @@ bool Recovery::overlap_is_over() const {
 // For the source's first run.
 Renamer::Way Recovery::find_way(const Source& source, decide::Core& core) {
   const PointLog::Run& run = source.log.runs().front();
-  const Renamer::Keys& keys = source.keys[run.id.life];
+  Renamer::Keys keys = source.keys[run.id.life];
+  // A further key has begun the wait again. A tap that lacks it must not end that for the others.
+  for (size_t index = 0; keys.own > renamer_.key() && index < sources_.size(); ++index) {
+    for (const Renamer::Keys& later : sources_[index].keys) {
+      if (later.own > keys.own && later.former == keys.former) keys.since = std::max(keys.since, later.since);
+    }
+  }
   while (renamer_.way_of(keys, run.bounds().hi) == Renamer::Way::kAfterRename) rename(keys, core);
   return renamer_.way_of(keys, run.bounds().hi);
 }
@@ -411,7 +417,7 @@ void Recovery::rename(const Renamer::Keys& keys, decide::Core& core) {
       gaps_.add_blind(source.id, {core.now(), std::max(core.now(), unnamed_until)}, Reason::kSettingsChanged,
                       may_drop_[point]);
     } else if (may_drop_[point] && now < named + decide::kLateLimit) {
-      gaps_.add_forgetting(source.id, std::max(core.now(), unnamed_until), Reason::kSettingsChanged);
+      gaps_.add_forgetting(source.id, std::max(start_ + 1, named), Reason::kSettingsChanged);
     }
     // A packet that is counted by its digest in place of a family is not renamed.
     if (source.function >= 0 && point % 2 == 0 && grants_.changes_names(source.id.point - 1, now))

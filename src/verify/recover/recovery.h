@@ -82,6 +82,7 @@ class Recovery {
     // The chain has had verdicts, so unless a saved core goes on, what it knew is lost.
     bool had_owner = false;
     Reason lost_because = Reason::kTapBlind;  // For the gaps of that loss.
+    bool lacks_lost = false;  // The last path lost packets that may turn up, and their names are gone.
 
     Nanos began = kLongAgo;        // Now, on the timeline.
     Nanos doubt_until = kLongAgo;  // Before this the timeline is not to be trusted.
@@ -115,6 +116,11 @@ class Recovery {
   void pass_lists(const decide::Core& core, const std::function<bool(size_t tagger)>& has_told_all);
   // It left with one of those, and is in no Place.
   bool is_forgotten(size_t index) const { return is_forgotten(sources_[index]); }
+
+  // Settings with the key by which the core knows packets.
+  const pb::Chain& named_by() const {
+    return *std::ranges::lower_bound(versions_, renamer_.key(), {}, &Version::key)->settings;
+  }
 
   // The tag of a connection that the core may know by its former one.
   Tag own_tag(Tag tag) const { return renamer_.own_tag(tag); }

@@ -181,8 +181,8 @@ std::optional<Nanos> Recovery::start_anew(bool lost) {
     const bool has_joined =
         source.stays.front().joined && life.start.run == 0 && life.since() > options_.doubt_until;
     if (!has_joined && (options_.had_owner || lost)) {
-      // Under new settings, a packet that the old ones lost has had its finding on a path of its own.
-      const bool forgot = options_.lost_because != Reason::kSettingsChanged || may_drop_[point];
+      const bool forgot =
+          options_.lost_because != Reason::kSettingsChanged || may_drop_[point] || options_.lacks_lost;
       gaps_.add_blind(source.id, {kLongAgo, std::max(life.since_at_most(), options_.doubt_until)},
                       options_.lost_because, forgot);
     } else if (!has_joined && !is_first_log(source)) {

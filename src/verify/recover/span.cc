@@ -55,7 +55,7 @@ bool Change::is_dated_by(Nanos tap_heard) const {
 }
 
 Nanos Change::not_before(Nanos tap_heard) const {
-  const Nanos time = std::min(date, is_dated_by(tap_heard) ? tap_heard : vouched);
+  const Nanos time = std::min(date, is_dated_by(tap_heard) ? tap_heard : surely_after(tap_heard));
   return std::max(time - verify::kClockError, kLongAgo);
 }
 

@@ -14,13 +14,17 @@ struct Change {
   static constexpr Nanos kHeardWithin = kSecond;
 
   std::shared_ptr<const pb::Chain> chain;
-  Nanos date = kLongAgo;     // As the wall clocks say, which may be wrong.
-  Nanos vouched = kLongAgo;  // It had a lease on the settings before until then. A new owner had none.
+  Nanos date = kLongAgo;        // As the wall clocks say, which may be wrong.
+  Nanos made_after = kLongAgo;  // As the steady clock of a replica of group 0 says.
+  Nanos vouched = kLongAgo;     // It had a lease on the settings before until then. A new owner had none.
   Nanos heard = kLongAgo;
   bool follows = false;  // No instance can have joined and left since the last settings that it knows.
 
   // Whether a second clock agrees that it was made just before a tap heard of it, at this time.
   bool is_dated_by(Nanos tap_heard) const;
+
+  // The same as not_before(), with no wall clock.
+  Nanos surely_after(Nanos tap_heard) const { return std::max(vouched, std::min(made_after, tap_heard)); }
 
   // The settings before were current until then. Without a tap's word give kForever.
   Nanos not_before(Nanos tap_heard) const;

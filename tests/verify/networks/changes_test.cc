@@ -299,7 +299,8 @@ TEST_F(AChange, N2400_OfMayDropJudgesEachPacketByWhenItEntered) {
 
 // Without a lease, a new owner cannot date a change by a wrong clock.
 struct AnUndatedChange : AChange {
-  AnUndatedChange() {
+  // A replica of group 0 knows when it was made, unless it has restarted since.
+  void make_it(bool replica_knows) {
     rig.verifier().kill();
     rig.verifier().step_wall(2 * kSecond);
     for (const Kind kind : {Kind::kDrop, Kind::kInject}) {
@@ -307,7 +308,12 @@ struct AnUndatedChange : AChange {
       rig.tamper({.kind = kind, .stage = kIds, .inside = true});
     }
     run(7);
-    rig.change([](pb::Chain& chain) { chain.mutable_functions(1)->set_may_drop(true); });
+    rig.change([&](pb::Chain& chain) {
+      chain.mutable_functions(1)->set_may_drop(true);
+      if (!replica_knows) return;
+      chain.mutable_made()->set_after(rig.verifier().now() - kSecond);
+      chain.mutable_made()->set_by(rig.verifier().now());
+    });
     rig.change([](pb::Chain& chain) { chain.mutable_functions(1)->set_may_send(true); });
     run(1);
     rig.verifier().start();
@@ -315,7 +321,19 @@ struct AnUndatedChange : AChange {
   }
 };
 
+TEST_F(AnUndatedChange, N2604_GoesByTheSteadyClockOfAReplica) {
+  make_it(true);
+  expect_no_gap();
+}
+
+TEST_F(AnUndatedChange, Open_N2880_HidesNothingAfterTheReplicaHasRestartedToo) {
+  make_it(false);
+  const size_t hidden = rig.finish().hidden.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hidden, 0), "hidden");
+}
+
 TEST_F(AnUndatedChange, N2604_VouchesForNothingThatItAloneAllows) {
+  make_it(false);
   EXPECT_THAT(rig.finish().wrongs, IsEmpty());
 }
 
@@ -389,6 +407,16 @@ TEST_F(AChange, N2742_ThatWithdrawsMayDropExcusesNothingLater) {
     if (step % 25 == 0) rig.verifier().restart();
   }
   expect_no_gap();
+}
+
+TEST_F(AChange, N2807_OfKeyThatOneTapHearsAfterTheLastOnesOverlap) {
+  rig.change_key();
+  run(29);
+  rig.set_deaf(kFirewall, 0, true);
+  rig.change_key();
+  rig.world().after(13 * kSecond, [&] { rig.set_deaf(kFirewall, 0, false); });
+  tamper_for(50, kExit);
+  expect_all_told();
 }
 
 TEST_F(AChange, N2608_ThatListsANewTaggerFirst) {
@@ -525,6 +553,30 @@ TEST_F(AChange, H310_OfPathWaitsForATapThatIsCutOffAndOutlastsAFailover) {
   expect_all_told();
 }
 
+struct AFormerTap : AChange, testing::WithParamInterface<bool> {};
+
+TEST_P(AFormerTap, N2882_ThatIsCutOffForUnderTenSecondsLosesNothing) {
+  pb::Tap next;
+  rig.list(kIds, {0, 1});
+  rig.change([&](pb::Chain& chain) { next = chain.functions(1).more_witnesses(0); });
+  rig.list(kIds, {0});
+  run(15);
+  const bool has_new_owner = GetParam();
+  if (has_new_owner) rig.verifier().kill();
+  cut_off_ids();
+  tamper_for(1, kExit);
+  run(4);
+  rig.change([&](pb::Chain& chain) { *chain.mutable_functions(1)->mutable_witness() = next; });
+  rig.steer(kIds, {1});
+  if (has_new_owner) rig.verifier().start();
+  run(has_new_owner ? 3 : 4.9);
+  heal();
+  run(5);
+  EXPECT_EQ(rig.finish().findings.size(), 10);
+}
+
+INSTANTIATE_TEST_SUITE_P(WithANewOwner, AFormerTap, testing::Bool());
+
 TEST_F(AChange, N2050_OfPathThatAWitnessLacksCountsNoPacketTwice) {
   rig.set_deaf(kIds, 0, true);
   rig.change([](pb::Chain& chain) { chain.set_new_fragment_ids(true); });
@@ -549,6 +601,24 @@ TEST(AChangeOfKey, N2309_AndAMoveExcuseNoBusyFirewall) {
   const NetworkRig::Report report = rig.finish();
   EXPECT_THAT(report.wrongs, IsEmpty());
   EXPECT_EQ(report.hidden.size(), 0);
+}
+
+TEST(ALostLog, Open_U37_IsToldOnlyForItsOwnTimeByANewOwner) {
+  NetworkRig rig(1, {{"tagger"}, {"fw"}, {"exit"}}, 100);
+  rig.run_traffic(10 * kSecond);
+  rig.verifier().kill();
+  rig.tap(kFirewall, 0).restart();
+  const Nanos back = rig.world().now();
+  const Nanos wall = rig.tap(0, 0).wall();
+  rig.run_traffic(12 * kSecond);
+  rig.verifier().start();
+  rig.run_traffic(5 * kSecond);
+  EXPECT_THAT(rig.finish().wrongs, IsEmpty());
+  EXPECT_GT(rig.clean_share(back + 2 * kSecond, back + 12 * kSecond), 0.5);
+  Nanos blind_until = 0;
+  for (const Verdict& verdict : rig.verdicts())
+    blind_until = std::max(blind_until, verdict.reason == Reason::kTapBlind ? verdict.last_time : 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(blind_until - wall, 10 * kSecond), "blind_until");
 }
 
 TEST(AFirstNat, N2741_IsNotGivenAgainByTheNextOwner) {

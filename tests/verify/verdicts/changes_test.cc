@@ -115,33 +115,52 @@ TEST_P(Changes, G10_NoneSwallowsABypassThatCameBeforeIt) {
   EXPECT_THAT(chain.findings(), ElementsAre(Pair("reroute ids", 500)));
 }
 
-TEST(ANewCore, Open_H105_CountsAPacketThatALinkHoldsOnce) {
-  PlayedChain chain;
-  Random random(1);
-  chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
-    if (hop == PlayedChain::kLastLink) chain.deliver(hop, datagram, 14 * kSecond);
-    return hop == PlayedChain::kLastLink;
-  };
-  chain.send(PlayedChain::packet(1));
-  chain.world.run_for(6 * kSecond);
-  chain.allow("send tcp port 1");
-  chain.rotate_key(random);
-  const PlayedChain::Counts findings = chain.findings();
-  ASSERT_TRUE(findings.contains("drop dpi>exit"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(findings.contains("inject dpi>exit")), "findings");
+TEST(ANewCore, H105_CountsAPacketThatALinkHoldsOnce) {
+  for (const bool keeps_key : {false, true}) {
+    PlayedChain chain;
+    Random random(1);
+    chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
+      if (hop == PlayedChain::kLastLink) chain.deliver(hop, datagram, 14 * kSecond);
+      return hop == PlayedChain::kLastLink;
+    };
+    chain.send(PlayedChain::packet(1));
+    chain.world.run_for(6 * kSecond);
+    chain.allow("send tcp port 1");
+    keeps_key ? chain.publish(random) : chain.rotate_key(random);
+    chain.world.after(5 * kSecond, [&] { chain.verifier->restart(); });
+    if (keeps_key) chain.deliver(PlayedChain::kLastLink, PlayedChain::packet(2), 12 * kSecond);
+    PlayedChain::Counts findings = chain.findings();
+    EXPECT_EQ(findings["drop dpi>exit"], 1);
+    EXPECT_EQ(findings["inject dpi>exit"], keeps_key ? 1 : 0);
+  }
 }
 
-TEST(AMove, Open_U16_AfterManyDropsLetsAnInjectionBeCounted) {
+// A link drops 5,000 packets, and the chain moves. Then it lets one of them out, and adds another.
+PlayedChain::Counts findings_after_many_drops(bool has_new_key) {
   PlayedChain chain;
+  Random random(1);
   chain.play = [](size_t hop, const PlayedChain::Datagram& datagram) {
     return hop == PlayedChain::kLastLink && PlayedChain::serial(datagram) % 2 == 0;
   };
+  if (has_new_key) chain.rotate_key(random);
+  chain.world.run_for(23 * kSecond);
   chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, kSecond / 2000, 5 * kSecond);
   chain.world.run_for(5 * kSecond);
   chain.verifier->restart();
   chain.deliver(PlayedChain::kLastLink, PlayedChain::packet(1'000'000, 7), 5 * kSecond);
+  chain.deliver(PlayedChain::kLastLink, PlayedChain::packet(10), 7 * kSecond);
   PlayedChain::Counts findings = chain.findings();
-  ASSERT_EQ(findings["inject dpi>exit"] + findings["sequel inject dpi>exit"], 1);
+  EXPECT_EQ(findings["drop dpi>exit"], 5000);
+  EXPECT_EQ(findings["inject dpi>exit"] + findings["sequel inject dpi>exit"], 2);
+  return findings;
+}
+
+TEST(AMove, U16_AfterManyDropsLetsAnInjectionBeCounted) {
+  EXPECT_EQ(findings_after_many_drops(false)["inject dpi>exit"], 1);
+}
+
+TEST(AMove, Open_U16_DoesSoAtTheEndOfANewKeysOverlapToo) {
+  PlayedChain::Counts findings = findings_after_many_drops(true);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(findings["inject dpi>exit"], 1), "findings");
 }
 

@@ -192,6 +192,31 @@ TEST(HeldPackets, H308_AnHonestNatIsNotAccusedAsItsPermissionsChange) {
   }
 }
 
+// It translates one connection until it loses the permission, and then lets that pass as it is.
+TEST(HeldPackets, ALiveConnectionIsNotAccusedWhenNatIsWithdrawn) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    std::vector<std::string> allowed{"nat"};
+    if (seed % 3 > 0) allowed.emplace_back(seed % 3 == 1 ? "normalize" : "reject");
+    PlayedChain chain(seed, allowed,
+                      [&](pb::Chain& each) { each.mutable_functions(0)->set_may_drop(seed % 2 == 0); });
+    Random random(seed);
+    uint16_t port = 81;
+    chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
+      if (hop != PlayedChain::kFirewall) return false;
+      chain.deliver(hop, PlayedChain::packet(PlayedChain::serial(datagram), port),
+                    seed > 6 ? 2 * kSecond : kMillisecond);
+      return true;
+    };
+    chain.world.after(35 * kSecond, [&] {
+      port = 80;
+      chain.set_allowed({allowed.begin() + 1, allowed.end()});
+      chain.rotate_key(random);
+    });
+    chain.send([](uint32_t nth) { return PlayedChain::packet(nth, 80); }, kSecond / 50, 80 * kSecond);
+    EXPECT_THAT(chain.findings(), IsEmpty()) << seed;
+  }
+}
+
 TEST(HeldPackets, N2602_ANatIsNotAccusedWhileItsWitnessLacksThePermission) {
   for (const std::string permission : {"nat", "drop udp"}) {
     PlayedChain chain(1, {}, [](pb::Chain& each) { each.mutable_functions(0)->set_may_drop(false); });

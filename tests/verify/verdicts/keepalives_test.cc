@@ -260,6 +260,10 @@ TEST(Keepalives, K18_CopiesThatAreHeldAgainAndAgainAreNoDrops) {
   EXPECT_THAT(wrong_stories({320, 776, 3139, 3546, 5260}, KeepaliveStory::kAccused), IsEmpty());
 }
 
+TEST(Keepalives, K31_ADeedLongAfterARestartIsToldWhereTheLogsShowIt) {
+  EXPECT_THAT(wrong_stories({371, 1311, 1468, 3789, 5163, 5293}, KeepaliveStory::kNotTold), IsEmpty());
+}
+
 TEST(Keepalives, Open_K31_ADeedLongAfterARestartIsTold) {
   EXPECT_NONFATAL_FAILURE(
       EXPECT_THAT(wrong_stories({371, 1177, 1311, 1468, 3789, 5163, 5293}, KeepaliveStory::kNotTold),

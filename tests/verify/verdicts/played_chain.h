@@ -80,8 +80,13 @@ class PlayedChain {
 
   // Each tap and the verifier hear of it at some time in the 100 ms that follow `unheard`.
   void rotate_key(Random& random, Nanos unheard = 0) {
-    chain_.set_version(chain_.version() + 1);
     chain_.set_key(sim_chain(1, path_, pb::FLOWS_AUTO, random.bits()).key());
+    publish(random, unheard);
+  }
+
+  // The same with no new key.
+  void publish(Random& random, Nanos unheard = 0) {
+    chain_.set_version(chain_.version() + 1);
     record_change(record_, chain_, tap(0).steady_wall());
     const auto soon = [&] { return unheard + static_cast<Nanos>(random.below(100 * kMillisecond)); };
     for (sim::Process* each : taps_) {
