@@ -1,4 +1,4 @@
-# U16: For about 30 s after an upgrade or a lost core, or a move or new path that meets a new key or very many drops, injections are shown as sequels and not counted.
+# U16: For about 30 s after an upgrade, a lost core or a move under tampering, real deeds are shown as sequels with packets: 0 and not counted.
 
 Status: open
 Class: WRONG
@@ -9,10 +9,10 @@ For about 30 s after an upgrade, a lost core or a move under tampering, real dee
 
 **How to see it.** `tests/live_check` allows it
 
-**Cause.** A checkpoint has room for some 1,600 missing packets. Any extra packet of the next 30 s might be one of the others, come late, and so was not counted.
+**Test.** `AMove.Open_U16_*`: after 5,000 drops and a move, one injection is only a sequel.
 
-**Partly fixed.** The names of forgotten missing packets go into Bloom filters, up to 32,768 of them, at 3 bytes each in memory and in a checkpoint. An extra packet that is in none is counted.
+**Cause.** A checkpoint has room for some 1,600 missing packets. Any extra packet of the next 30 s may be one of the others, come late. A new path does the same if it cannot take their names (H105).
 
-**What is left.** A core that is lost, or was saved by an earlier release, has no such names. A filter cannot follow the renaming at the end of a new key's overlap. Nor does a new path take over 1,024 names, or any under another key (H105).
-
-**Test.** `AMove.U16_*` failed without the filters. `AMove.Open_U16_*` shows the new key.
+**Tried, and undone.** A developer (a model) put the names of up to 32,768 forgotten missing packets into Bloom filters in `Matching`. The test then counted the injection, and still not a late packet.
+But the filters lost their names at a renaming, so in 10 of the `Histories` a new key changed the answers. A next attempt should add each packet's next name too, as `Counter::shed` does.
+`Overflow.WithOneDropInIt*` must then expect a counted injection.

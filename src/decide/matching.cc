@@ -10,8 +10,7 @@ namespace {
 constexpr int64_t kWorkPerHalf = 32;
 constexpr int64_t kMostWork = 200'000;
 constexpr size_t kMostExcused = 4096;
-constexpr size_t kMostFiltered = 32 << 10;  // Names of forgotten missing halves, at 3 bytes each.
-constexpr int64_t kGlance = 64;             // What a look for a free mate may always spend.
+constexpr int64_t kGlance = 64;  // What a look for a free mate may always spend.
 
 // No half comes later than this after one that it fits, unless it is of a stream that did not drain.
 constexpr Nanos kKept = kLateLimit + 2 * kStallLimit;
@@ -48,9 +47,7 @@ bool Matching::fit(const Half& a, const Half& b) const {
 }
 
 bool Matching::is_near_forgotten(const Half& half) const {
-  if (half.from <= forgotten_to_[!half.extra]) return true;
-  return half.extra && (forgotten_missing_.may_have(half.names.digest, half.from) ||
-                        forgotten_missing_.may_have(half.names.family, half.from));
+  return half.from <= forgotten_to_[!half.extra] + (half.extra ? kLateLimit : 0);
 }
 
 // The best kind of mate comes first. That changes only the names of findings.
@@ -155,29 +152,8 @@ Matching::Number Matching::add(const Half& half, News& news) {
 
 void Matching::pass_over(const Half& half, News news) {
   budgets_.add(half, news);
-  note_forgotten(half, true, false);
-}
-
-void Matching::note_forgotten(const Half& half, bool is_free, bool keeps_name) {
-  const auto note = [&](Nanos& forgotten_to) { forgotten_to = std::max(forgotten_to, half.to); };
-  note(forgotten_to_[half.extra]);
-  if (is_free) note(forgotten_free_to_[half.extra]);
-  if (half.extra) return;
-  const Nanos until = half.to + kLateLimit;
-  const auto add = [&](uint64_t name) {
-    if (keeps_name && !forgotten_missing_.is_open() && forgotten_missing_.size() < kMostFiltered)
-      forgotten_missing_.open(kMostFiltered / 16);
-    keeps_name&& forgotten_missing_.is_open() ? forgotten_missing_.add(name, until)
-                                              : forgotten_missing_.add_any(until);
-  };
-  add(half.names.digest);
-  if (half.names.family != half.names.digest) add(half.names.family);
-}
-
-void Matching::shrink_filters(size_t bytes) {
-  if (filter_bytes() > bytes)
-    forgotten_missing_ = forgotten_missing_.shrunk(8 * static_cast<double>(bytes) /
-                                                   static_cast<double>(forgotten_missing_.size()));
+  for (Nanos* to : {&forgotten_to_[half.extra], &forgotten_free_to_[half.extra]})
+    *to = std::max(*to, half.to);
 }
 
 // Looks, breadth first, for a path that ends at a free half, and on which every second step is a pair.
@@ -354,9 +330,11 @@ Matching::Number Matching::find_wanting(const Half& missing) const {
   return find(missing, kWantsClue, work, [](Number) { return true; });
 }
 
-void Matching::forget(Number number, bool keeps_name) {
+void Matching::forget(Number number) {
   const Node& node = nodes_.at(number);
-  note_forgotten(node.half, node.is_free(), keeps_name);
+  const auto note = [&](Nanos& forgotten_to) { forgotten_to = std::max(forgotten_to, node.half.to); };
+  note(forgotten_to_[node.half.extra]);
+  if (node.is_free()) note(forgotten_free_to_[node.half.extra]);
   list(number, node, false);
   nodes_.erase(number);
   excused_.erase(number);
@@ -364,18 +342,15 @@ void Matching::forget(Number number, bool keeps_name) {
 
 void Matching::forget(Nanos now, size_t most, Number keep) {
   budgets_.forget(now - kKept);
-  // Only a stream that did not drain reaches back so far.
-  forgotten_missing_.add_any(std::min(forgotten_missing_.until(), now - kKept + kLateLimit));
-  while (excused_.size() > std::min(kMostExcused, most / 2)) forget(*excused_.begin(), true);
+  while (excused_.size() > std::min(kMostExcused, most / 2)) forget(*excused_.begin());
   while (!nodes_.empty() && nodes_.begin()->first < keep &&
          (nodes_.size() > most || nodes_.begin()->second.half.to + kKept <= now))
-    forget(nodes_.begin()->first, nodes_.begin()->second.half.to + kKept > now);
+    forget(nodes_.begin()->first);
 }
 
 size_t Matching::bytes() const {
   constexpr size_t kLinks = 4 * sizeof(void*);
-  return nodes_.size() * (sizeof(Node) + kLinks) + index_.size() * (sizeof(Listing) + kLinks) +
-         filter_bytes();
+  return nodes_.size() * (sizeof(Node) + kLinks) + index_.size() * (sizeof(Listing) + kLinks);
 }
 
 void Matching::set_rules(int hop, const Rules& rules) {
@@ -387,7 +362,6 @@ void Matching::set_rules(int hop, const Rules& rules) {
 }
 
 void Matching::rename(const std::function<void(Names&)>& rename) {
-  forgotten_missing_.lose_names();
   for (auto& [number, node] : nodes_) {
     list(number, node, false);
     rename(node.half.names);
@@ -407,9 +381,6 @@ void Matching::transfer(Archive& archive) {
   work_ = kMostWork - spent;
   for (Nanos& to : forgotten_to_) archive.time(to);
   for (Nanos& to : forgotten_free_to_) archive.time(to);
-  if (forgotten_to_[0] != kLongAgo)
-    archive.format() > 2 ? forgotten_missing_.transfer(archive)
-                         : forgotten_missing_.add_any(forgotten_to_[0] + kLateLimit);
   budgets_.transfer(archive);
   const int last_hop = static_cast<int>(shapes_.size()) - 1;
   for (Number number = kNone; count > 0 && archive.ok(); --count) {

@@ -8,7 +8,6 @@
 
 #include "decide/budgets.h"
 #include "decide/chain.h"
-#include "decide/forgotten.h"
 #include "decide/half.h"
 
 namespace cw::decide {
@@ -92,8 +91,6 @@ class Matching {
 
   size_t size() const { return nodes_.size(); }
   size_t bytes() const;
-  size_t filter_bytes() const { return forgotten_missing_.bytes(); }
-  void shrink_filters(size_t bytes);
   void set_rules(int hop, const Rules& rules);
   void rename(const std::function<void(Names&)>& rename);
   void transfer(Archive& archive);
@@ -146,8 +143,7 @@ class Matching {
   void list(Number number, const Node& node, bool listed);
   void set_mates(Number number, Number mate, int change);
   void pair(Number a, Number b, int change);
-  void forget(Number number, bool keeps_name);
-  void note_forgotten(const Half& half, bool is_free, bool keeps_name);
+  void forget(Number number);
   News search(Number start);
 
   std::vector<Shape> shapes_;
@@ -159,7 +155,6 @@ class Matching {
   std::array<size_t, 2> free_{};                                // By `extra`.
   std::array<Nanos, 2> forgotten_to_{kLongAgo, kLongAgo};       // The latest `to` of any that is forgotten.
   std::array<Nanos, 2> forgotten_free_to_{kLongAgo, kLongAgo};  // The same of those that were free.
-  Forgotten forgotten_missing_;                                 // Their bytes, which may turn up long after.
   int64_t work_;  // What searches may still spend. Each half earns some, so that a flood costs linear time.
 };
 

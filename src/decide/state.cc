@@ -426,7 +426,6 @@ void Core::State::save_newest(Archive& archive, size_t recalled, size_t halves, 
     counters.emplace(where, counter.shed_copy(recalled, bits, next_name));
   Teller teller = teller_;
   teller_.forget(now, halves);
-  teller_.shrink_filters(filter_bytes - std::min<size_t>(filter_bytes, filtered * Forgotten::kBits / 8));
   counters_.swap(counters);
   transfer(archive);
   counters_.swap(counters);
@@ -434,7 +433,7 @@ void Core::State::save_newest(Archive& archive, size_t recalled, size_t halves, 
 }
 
 Core::State::Sizes Core::State::sizes() const {
-  Sizes sizes{.halves = teller_.size(), .filter_bytes = teller_.filter_bytes()};
+  Sizes sizes{.halves = teller_.size()};
   for (const auto& [where, counter] : counters_) {
     sizes.inside += counter.inside();
     sizes.unindexed += counter.unindexed();

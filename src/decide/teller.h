@@ -23,8 +23,8 @@ class Teller {
 
   // Whether so many more halves would be too many to name.
   bool is_flooded(size_t more) const { return size() + more > most_named_; }
-  // In place of add(). If its other half may yet come, that will be a sequel. Returns false if it must be
-  // added all the same.
+  // In place of add(). If its other half may yet come, that will be a sequel. Returns false if it must be added
+  // all the same.
   bool try_to_count(Half half, bool may_have_other);
   void for_each_half(const auto& visit) const { matching_.for_each(visit); }
 
@@ -44,8 +44,6 @@ class Teller {
   Place first_beside(Source tagger) const;
   size_t size() const { return matching_.size(); }
   size_t bytes() const { return matching_.bytes(); }
-  size_t filter_bytes() const { return matching_.filter_bytes(); }
-  void shrink_filters(size_t bytes) { matching_.shrink_filters(bytes); }
   size_t told_bytes() const { return bytes() / std::max<size_t>(size(), 1) * (size() - untold_.size()); }
   void rename(const std::function<void(Names&)>& rename) { matching_.rename(rename); }
   void transfer(Archive& archive, Fates& fates, Nanos now);

@@ -135,32 +135,17 @@ TEST(ANewCore, H105_CountsAPacketThatALinkHoldsOnce) {
   }
 }
 
-// A link drops 5,000 packets, and the chain moves. Then it lets one of them out, and adds another.
-PlayedChain::Counts findings_after_many_drops(bool has_new_key) {
+TEST(AMove, Open_U16_AfterManyDropsLetsAnInjectionBeCounted) {
   PlayedChain chain;
-  Random random(1);
   chain.play = [](size_t hop, const PlayedChain::Datagram& datagram) {
     return hop == PlayedChain::kLastLink && PlayedChain::serial(datagram) % 2 == 0;
   };
-  if (has_new_key) chain.rotate_key(random);
-  chain.world.run_for(23 * kSecond);
   chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, kSecond / 2000, 5 * kSecond);
   chain.world.run_for(5 * kSecond);
   chain.verifier->restart();
   chain.deliver(PlayedChain::kLastLink, PlayedChain::packet(1'000'000, 7), 5 * kSecond);
-  chain.deliver(PlayedChain::kLastLink, PlayedChain::packet(10), 7 * kSecond);
   PlayedChain::Counts findings = chain.findings();
-  EXPECT_EQ(findings["drop dpi>exit"], 5000);
-  EXPECT_EQ(findings["inject dpi>exit"] + findings["sequel inject dpi>exit"], 2);
-  return findings;
-}
-
-TEST(AMove, U16_AfterManyDropsLetsAnInjectionBeCounted) {
-  EXPECT_EQ(findings_after_many_drops(false)["inject dpi>exit"], 1);
-}
-
-TEST(AMove, Open_U16_DoesSoAtTheEndOfANewKeysOverlapToo) {
-  PlayedChain::Counts findings = findings_after_many_drops(true);
+  ASSERT_EQ(findings["inject dpi>exit"] + findings["sequel inject dpi>exit"], 1);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(findings["inject dpi>exit"], 1), "findings");
 }
 
