@@ -1,5 +1,4 @@
 #include "control/chain_settings.h"
-#include "control/earlier.h"
 #include "control/edit.h"
 #include "control/groups.h"
 #include "control/limits.h"
@@ -217,11 +216,6 @@ Status apply_specs(Edit edit, const pb::ApplySpecs& specs) {
       if (Status admitted = admit_addresses(edit.state, node); !admitted) return admitted;
     }
     if (Status admitted = admit_chains(edit, chains, find_node); !admitted) return admitted;
-  }
-  for (const pb::Chain& chain : chains) {
-    const pb::ChainRecord* old = edit.state.chain(chain.tenant(), chain.name());
-    if (old == nullptr || is_unchanged(edit.state, *old, chain)) continue;
-    if (Status admitted = admit_change(*old, chain); !admitted) return admitted;
   }
 
   // Nothing fails from here on.

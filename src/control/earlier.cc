@@ -13,15 +13,6 @@ constexpr int kMostAtOnce = 500;
 
 }  // namespace
 
-Status admit_change(const pb::ChainRecord& old, const pb::Chain& next) {
-  if (old.earlier_size() < kMostUnjudged || !std::ranges::includes(tap_names(next), tap_names(old.chain())))
-    return {};
-  return fail(Code::kLimit,
-              "chain '{}' of tenant '{}': its verifier has yet to catch up with the last {} changes; try "
-              "again in a minute",
-              next.name(), next.tenant(), old.earlier_size());
-}
-
 void keep_earlier(const pb::ChainRecord& old, pb::ChainRecord& record, Nanos time) {
   const pb::Chain& before = old.chain();
   pb::Chain& chain = *record.mutable_chain();

@@ -6,13 +6,8 @@
 // chain to another at any moment. So group 0 keeps them until a saved checkpoint has passed them all.
 namespace cw::control {
 
-// Past the first an operator's change is refused. The rest of the room is for those that cannot wait, such as
-// an expulsion's keys. More than that within one backlog leave a gap.
-inline constexpr int kMostUnjudged = 32;
-inline constexpr int kMostEarlier = 48;
-
-// A change that takes a tap away is never refused, since the verifier may be waiting for that tap.
-Status admit_change(const pb::ChainRecord& old, const pb::Chain& next);
+// More changes within one backlog leave a gap.
+inline constexpr int kMostEarlier = 32;
 
 // Call it as `record` takes the place of `old`, at this time on the wall clock.
 void keep_earlier(const pb::ChainRecord& old, pb::ChainRecord& record, Nanos time);
