@@ -1,6 +1,6 @@
 # F58: A function that may drop can inject with no finding for a kernel chain's first 33 s.
 
-Status: not a bug
+Status: limit
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs. The figures are from its runs.
@@ -28,3 +28,5 @@ It now gets [33 s of doubt](../a-chains-first-seconds.md). The test is `Firewall
 Overtakers prove nothing either, since such a function may let a blocked packet go after any number of them. The answer is already "unknown", and only for extra packets.
 
 **Test.** `Excuses.F58_*` has both sides of the 33 s.
+
+**Status.** A second model changed it from `not a bug` to `limit`. An injection does go without a finding, so the title is true. The proof shows that no finding is possible, and the answer is already "unknown".

@@ -1,6 +1,6 @@
-# G17: A short blackout of a pooled chain whose connections all go to different servers may raise no incident.
+# G17: A scan can raise a blackout on a chain with over 16 servers on one port, and a short blackout may raise none if connections differ in both server and port.
 
-Status: fixed
+Status: open
 
 Class: WRONG
 
@@ -32,3 +32,6 @@ We weighed splitting the stored 16 bits between port and address, but with 8 bit
 A chain with over 16 servers on one port can now take such a scan for one, if nothing at all passes for 2 s.
 
 **Test.** The same script, which we saw fail without the fix, and `PoolServices.*`.
+
+**Reopened** by a second model, from reading. The script's case is mended. But the fix brings back the first bug, as the entry admits: a scan can raise a critical `blackout` on a chain with over 16 servers on one port. And connections that differ in their ports too still have no service in common. No test shows either.
+It was found as: "A short blackout of a pooled chain whose connections all go to different servers may raise no incident."

@@ -1,6 +1,6 @@
-# K10: In capture files, what a link does to all its traffic's TTLs, marks or tags reads clean, and is only named as `not judged`.
+# K10: In capture files, what a link does to all its traffic's padding or trailers reads clean, and is only named as `not judged`.
 
-Status: fixed
+Status: open
 Class: CLEAN
 
 **Found by.** It was a stated limit of release 9bb1a7a.
@@ -35,3 +35,6 @@ On d532ee2e a link that moved all of 1,000 packets to the lowest class of servic
 **Its cost.** Captures whose marks or tags differ need the option, also where only the way of capturing differs. It holds for all links at once. A habit of changing addresses, padding or trailers needs no word, and is named as before.
 
 **Its test.** `Around.K10_*`, and `tests/bugs/captures/remarked_link_reads_clean.py`, which failed before. The older tests of habits now declare all three.
+
+**Reopened** by a second model, from reading. Marks, tags and long routes are mended, and the older tests are as strict with their declarations. But the last review let only a router's TTL and addresses pass undeclared. A link that adds a trailer to every frame, or rewrites the padding, is found and still reads clean. A word for those in `--link-changes` would mend it. No test shows what is left.
+It was found as: "In capture files, what a link does to all its traffic's TTLs, marks or tags reads clean, and is only named as `not judged`."

@@ -19,7 +19,7 @@ of unknown contents without cause.
 
 **Reopened.** This entry was "Among identical packets, tampering that meets a second event is rarely told twice or wrongly, or otherwise after a change of verifier", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: Two small histories still fail the reference, each with a deed that has no finding of its own. The journal blames the reference, which was left. Nothing harmed is vouched for.
 
-**Those two** now pass (`OneHistory.K41_*`). A developer (a model) gave the reference two rules, which no reviewer has checked:
+**Those two** now pass (`OneHistory.K41_*`). A developer (a model) gave the reference two rules:
 
 - An unlogged packet may pass for the altered form of a dropped one of its connection. If that drop is told, the gap's count is free for another extra packet.
 - A missing copy is excused by a gap that a later copy met, if that was sent while the first was still awaited. The requirements excuse copies without a bound.
@@ -34,3 +34,5 @@ of unknown contents without cause.
 | `0.6.0.54.90.196` | Two deeds on one packet are told in a stray. Its block is `tampered` for a third. |
 
 **Test of what is open.** `OneHistory.Open_K41_*`.
+
+**Review of the two rules,** by a second model. Both hold. The first needs a told drop of the same connection on the same hop, and excuses no more than the gap's count. The second is only for a missing packet that has copies, within the 3 s for which it is awaited.

@@ -31,3 +31,5 @@ Its price is availability, which a fault may cost. That verdicts outlast group 0
 **What closed it.** The lease, of 2 minutes: [an expulsion holds after a stated time](../trust-lease.md). It does not cover Raft, so an expelled *ledger* machine can still talk to a ledger node that is cut off. Such a machine has the authority's key, and the manual has the operator replace that.
 
 **Test.** `InEffect.K67_*` and `OutOfTouch.K67_*`. We saw each fail without its part of the fix. The first used to ask the gate for the server's standing, and now sends it a pull, since the lease is by the kind of call.
+
+**Review of the tests,** by a second model. The new test is as strict: it has the same cut and the same 120 s, and a pull must be refused at the gate. The two fixtures that now renew the lease stand for nodes that are in touch, and no assertion of theirs changed.

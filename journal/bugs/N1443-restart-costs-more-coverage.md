@@ -1,7 +1,9 @@
 # N1443: a witness's restart costs 1.6 to 1.8 s of coverage
 
-Status: open
+Status: not a bug
 Class: CAUTIOUS
+
+**Review,** by a second model. It is no bug. The 1.4 s was measured and never promised. The requirements let a fault cost coverage, and 1.8 s is within a tap's own time and its 3 s. The test's bound of 2 s for each tap must stay.
 
 **Found by.** A developer (a model), in the simulator. Another gave the class. A tap's restart cost 1.4 s at 207f277 (not our run), and the mean over the five taps is now 1.43 s.
 

@@ -1,7 +1,9 @@
 # N1564: under load, a handoff changes a finding's other readings or its block
 
-Status: open
+Status: not a bug
 Class: CAUTIOUS
+
+**Review,** by a second model. What is left is no bug. Under either owner the deed is told once, with its true kind and hop, and no saved verdict changes. Promises 2, 5 and 7 ask no more.
 
 **Found by.** CI, and a developer (a model).
 

@@ -1,6 +1,6 @@
 # N1684: A pool's block may count more policy sends than it has packets.
 
-Status: open
+Status: not a bug
 
 Class: WRONG
 
@@ -19,7 +19,7 @@ Nothing more was tried.
 
 **Test of what is open.** `Excuses.Open_N1684_*`.
 
-**Why it is no bug,** by two developers (models). No reviewer has checked this.
+**Why it is no bug,** by two developers (models).
 
 1. `packets` counts what the tagger sent. `policy_sends` counts what a function made, which never passed the tagger. The two sets share no packet.
 2. Neither the requirements nor the manual bound one by the other. A function with `may_send` may answer one packet with nine, as in the test. Nine is then the true count, and the test checks that nine are told.
@@ -27,3 +27,5 @@ Nothing more was tried.
 4. The bound that does hold is on the whole chain: no more sends are told than were made. The lab's checker has it as `policy_count`, and also objects to too few if every block is known. A cap would break that.
 
 What was wrong was a count of another flow's packets, and that is mended.
+
+**Review,** by a second model. It is no bug. Neither the requirements nor any mention of `policy_sends` in the manual gives such a bound, and nine is the true count.

@@ -20,3 +20,5 @@ Class: TEST
 
 **The first is mended.** Seed 21 gave it again, for the same packet, as its only violation. Nothing can show which copy of a stream was dropped, so promise 3 has the finding told once with its range, and it was.
 The check now looks for trouble up to the end of that range, and the kept record passes. Seed 31 was not run again, so the check of policy drops is as it was.
+
+**Review of the tests,** by a second model. The wider window holds. It is only for a packet that has copies, ends with the finding's range, and still needs a tap's trouble.

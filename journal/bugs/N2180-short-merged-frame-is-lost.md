@@ -21,3 +21,5 @@ Class: HARM
 
 **Left, and proposed as a limit.** No SYN was seen, the frame came by loopback or a link of over 1,500, and a later link has only 1,500. A host with an MTU of 1,500 that sends one segment, and one with 1,450 that merges two,
 then hand the socket the same bytes, and Linux tells it no segment size. Promise 1 forbids cutting the first. `Unmerger.Open_N2180_*` shows that.
+
+**Review,** by a second model. It stays open. The proof is about a UDP socket, and not about what the tap can learn. The kernel knows the segment size, and the project's own kernel programs read it (`gso_size`). A packet socket can give it too. Without such rights, a setting could state the senders' MTU. None of these was tried.

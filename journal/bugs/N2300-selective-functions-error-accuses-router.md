@@ -13,3 +13,5 @@ All ten errors read `modify ips>fw`, in 3 of 3 runs. With TCP resets there is no
 **Fix.** What such a function may have made counts as routed. That leaves N2100.
 
 **Test.** `Answers.N2300_*`. The tester's script passed on the real programs, with and without its trigger (one run each).
+
+**Review of the tests,** by a second model. `Answers.N2300_*` now names the sender where it had a flag, and asserts the same.

@@ -26,3 +26,5 @@ The test was at first unsteady, until its bridge sent no IGMP reports through th
 **Ran.** The tester's script on four busy cores. Before the second fix, 5 of 6 runs lost 32 to 256 packets. After it none of 5 lost any, nor did one with a trunk.
 
 **Tests.** `HarmTest.N2320_*` and `SlowCpuGatesTest.H414_N2320_*`.
+
+**Review of the tests,** by a second model. Turning the bridge's IGMP reports off removes frames that no hold touches. The assertion is the same.

@@ -1,6 +1,6 @@
-# N2341: `chain apply --wait` exits 0 for a chain in the kernel that its taps cannot watch.
+# N2341: `chain apply --wait` exits 0 though some instances of a stage, or a staged chain's taps, cannot watch the chain.
 
-Status: fixed
+Status: open
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs.
@@ -20,3 +20,6 @@ That alone broke both pilots again, since they do use `--wait`: one lists an ins
 So one tap of each stage is enough, and a staged chain is left to `chain check`.
 
 **Test.** The same script, now marked as fixed. We saw it fail without the fix.
+
+**Reopened** by a second model, from reading. The promise was narrowed to fit the fix. The command's help still says that it exits 1 "unless a new chain's taps are ready for its packets", and a mistyped interface at one of two instances gives exit 0. It could fail unless the operator says which instances are yet to come. No test shows what is left.
+It was found as: "`chain apply --wait` exits 0 for a chain in the kernel that its taps cannot watch."

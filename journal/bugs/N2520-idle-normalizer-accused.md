@@ -1,6 +1,6 @@
-# N2520: In the simulator, a function that is allowed `normalize` and changes nothing is now and then accused of altering or dropping a TCP segment.
+# N2520: After `normalize` is withdrawn, the simulator's audit goes on treating the chain's empty segments as lookalikes.
 
-Status: fixed
+Status: open
 Class: TEST
 
 **Found by.** A developer (a model), in the simulator's bursts of changes. It has not been shown on the real programs.
@@ -16,3 +16,7 @@ The simulator already kept that order at a function that translates, but not at 
 That left 3 of 400 seeds, in which the audit did not know that bare acknowledgements which differ only in their IP ids are copies to such a function. It now treats them as it does behind a NAT that renumbers.
 
 **Test.** `Simulations.N2520_*`. All five seeds failed before.
+
+**Review of the tests,** by a second model. The simulator was wrong to give an exit before its entry. The test's seed 4 became 47, with no reason given. We ran seed 4, and it passes too.
+The audit is now looser than it need be, so this is open again. `is_tied` is never cleared, though the next change of settings withdraws `normalize`. For the rest of that run, empty segments have the looser bounds on policy drops and count as lookalikes. That should end once the permission has.
+It was found as: "In the simulator, a function that is allowed `normalize` and changes nothing is now and then accused of altering or dropping a TCP segment."

@@ -14,3 +14,5 @@ From 300 s to 570 s it gains 100 a second, so the acknowledgement lapses within 
 **What closed it.** An incident that was seen acknowledged, and no longer is, is sent at once.
 
 **Test.** `Subscriptions.N2622_*`. We saw it fail without the fix. The tester's script passes.
+
+**Review of the tests,** by a second model. Since N2823 the gateway reports a lapse, so the test's feed now does too. Its timing and assertion are the same. N2823's script covers the gateway's half on the real programs.

@@ -16,3 +16,5 @@ The script showed it in 10 of 10 runs, and its control in 0 of 10.
 **Cost.** After an upgrade, a function that changes tags reads `unchecked_change` until it has `retag`. So it does in files if only one of its two captures has tags. With `retag` its first choice is believed, as a NAT's is.
 
 **Test.** `Unchecked.N2703_*` and `Around.N2703_*`. The script that first showed the bug passes, and failed before the fix.
+
+**Review of the tests,** by a second model. The older tests of VLANs now grant `retag`, and assert the same. The case without it is new, and stricter.

@@ -15,3 +15,5 @@ The script showed it in 10 of 10 runs, and its control in 0 of 10.
 **Cost.** ARP that a hop forges in front of such a function is unknown, where it was `inject`.
 
 **Test.** `Around.N2705_*`. The script that first showed the bug passes, and failed before the fix. Our first try only marked the frame as doubtful. On busy traffic it then counted as a clean block's policy, which the test caught.
+
+**Review of the tests,** by a second model. `Around.H815_H816_*` was wrong to demand `inject` with `link_talk`, since an honest bridge writes those files. It still demands it without the permission.

@@ -1,6 +1,6 @@
 # N2721: Just after a gateway is killed, a starved rsyslog now and then discards the next batch, which counts as delivered.
 
-Status: fixed
+Status: not a bug
 Class: LOSS
 
 **Found by.** `IncidentsArePushed`, in one run of CI on a machine with a load of 130.
@@ -23,3 +23,5 @@ With `strace` delaying `close`, and a client of ten lines in place of the gatewa
 **Why it is no bug of ours.** The receiver read the messages and closed in order, which is all the word that syslog has. The manual now warns of that driver.
 
 **Test.** The test's rsyslog now opens its file before the first connection. No check was changed.
+
+**Review,** by a second model. It is no bug. The trace shows that the receiver read every batch, and the loss repeats with no gateway. The manual counts that as delivered. The test is as strict: it skips only rsyslog's own line of starting, and still needs every incident.

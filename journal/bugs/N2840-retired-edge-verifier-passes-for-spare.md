@@ -1,6 +1,6 @@
-# N2840: Once an edge server's taps are removed or moved, its verifier is given other servers' chains and keys.
+# N2840: If an edge server's taps were removed or moved under an earlier release, its verifier is still given other servers' chains and keys.
 
-Status: fixed
+Status: open
 
 Class: SECURITY
 
@@ -22,3 +22,6 @@ Here the certificate lists them still.
 A verifier that had lost its taps under an earlier release is not marked.
 
 **Test.** `Claims.N2840_*`, which we saw fail without the fix. The tester's script passed both ways, and is gone.
+
+**Reopened** by a second model, from reading. The fix marks a verifier only as a tap leaves, so an upgraded cluster keeps the bug for servers that were retired before. Promise 10 has no such exception. The upgrade could mark each verifier that it cannot show to be a spare. No test shows what is left.
+It was found as: "Once an edge server's taps are removed or moved, its verifier is given other servers' chains and keys."

@@ -16,3 +16,5 @@ A developer (a model) got 211 from the same command, and traced those. The teste
 **Test.** The kept record has no violation when it is judged again.
 
 The plant `call_a_jammed_block_clean` stopped with an error if neighbours had carried every MAC of the jammed chain. It now takes any block.
+
+**Review of the tests,** by a second model. By reading, the old check was wrong in each case. The manual names an injected packet as it appeared, and counts as copies the packets that a function may make into each other. The matching still gives each finding one deed that fits it, and what is left over still fails. Lookalikes count only with `--nat`.

@@ -1,6 +1,6 @@
 # N380: An honest function is accused if it answers a fragment from before its witness started, over 260 s after that start.
 
-Status: open
+Status: limit
 Class: WRONG
 
 **Found by.** A tester (a model).
@@ -30,7 +30,9 @@ The witness now waits 260 s, which also covers a timer that is set from the TTL.
 
 **Test.** `Errors.N380_*`, which fails without the fix. The script that reopened this passes, with and without `--control`.
 
-**What is left.** A witness that has started knows no earlier fragments, and excuses any such error for 260 s. A later one is still `inject`. To excuse them for good would end that finding on every chain in the kernel, for a timer that no standard gives (RFC 791's is at most 255 s). We hold that a stated limit is right here, and a second model has yet to check it.
+**What is left.** A witness that has started knows no earlier fragments, and excuses any such error for 260 s. A later one is still `inject`. To excuse them for good would end that finding on every chain in the kernel, for a timer that no standard gives (RFC 791's is at most 255 s). We hold that a stated limit is right here.
 `Errors.Open_N380_*` is expected to fail.
 
 **Why we think it a limit.** A witness that started at time T has the same input whether a later error answers a fragment from before T or is forged. So it must say the same of both. To say "unknown" at any time would let one restart excuse injections for good, and promise 4 lets a tap's trouble excuse only its own time.
+
+**Review,** by a second model. It is a limit. A fragment that came before the start is in no log and on no disk, so an honest error and a forged one give the same input. Any doubt must end at some time, or one restart excuses forgeries for good, which promise 4 forbids. The manual states the 260 s, and no standard timer is longer.

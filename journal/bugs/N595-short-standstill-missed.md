@@ -45,3 +45,6 @@ And a witness that alone had not restarted accused its function. The last clock 
 
 **Left, and proposed as a limit.** The first three cases above; one of under 1 s between the same two readings as a known sleep, which reads just as N430's sleep does when Linux has counted it in whole seconds;
 and a lone clock's standstill that the wall clocks' difference hides. `Sleeps.Open_N595_*` shows the second.
+
+**Review of that proposal,** by a second model. It stays open. The first three cases are limits. In the other two the verifier knows that it cannot tell, and "unknown" is possible. What failed doubted every hop, which is why N430 came back: its drops are far from the tap that slept.
+Not tried: to doubt only the two hops beside that tap, only in that backlog, and only losses that fit in the clock's error. A false `drop` is worse than that loss of coverage.

@@ -21,7 +21,7 @@ If the ledger was down too, the record's dates may still be short, but they are 
 
 **Test of what is open.** `RecordAfterAPowerCut.Open_N851_*`.
 
-**Why no fix is possible,** by a developer (a model). No reviewer has checked this.
+**Why no fix is possible,** by a developer (a model).
 
 Take two histories that agree until the ledger and the verifiers stop, at the date T. In the first the taps stop then too, and all start again 10 s later.
 In the second the taps pass packets for x seconds more and then stop. All start again 10 s after that, with every wall clock x seconds back.
@@ -31,3 +31,6 @@ Every disk and every clock then reads the same in both histories, and so the rec
 The first history is an ordinary power cut with right clocks. So dates without end would have to be given after each one, and would say that no block of the chain's past or future is accounted for.
 
 What can be said is said: the record is `unverifiable`, its range has no end, and it stands for the rest of the old log. No lost block reads clean.
+
+**Review,** by a second model. It stays open. The proof holds only for a step that the outage hides, so that the clocks still read later than the mark. In the first case and in the test they read 22 s *earlier*, which no ordinary power cut gives. There the verifier knows that it cannot date the record, and can say so.
+The dates matter, since [the manual](../../docs/reference/verdicts.md) has the record stand for "every block between its two times". A fix is to mark those times as unknown when the clock is seen to have gone back, and to let the record stand for its log's remaining blocks.

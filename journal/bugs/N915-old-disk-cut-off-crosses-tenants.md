@@ -1,6 +1,6 @@
-# N915: A tap with an old disk can still cross tenants on a VNI that an earlier release had given to a second tenant.
+# N915: A tap with an old disk can still cross tenants on a VNI that an earlier release gave to a second tenant, and the upgrade does not name it if retention has freed the first chain's record.
 
-Status: fixed
+Status: open
 Class: SECURITY
 
 **Found by.** A tester (a model) foresaw it, and a developer (a model) ran it.
@@ -27,3 +27,7 @@ The upgrade could name those, and not count as complete until each has a success
 Only the operator can switch a sender to another VNI, so that is a step of the upgrade. The cluster cannot know of a former chain whose record retention has freed.
 
 **Test.** `Upgrade.N915_*`, which we saw fail without the fix. It replaces the test that was expected to fail, which asked the tap to tell an old disk from a long stop.
+
+**Reopened** by a second model, from reading. The old test asked what no tap can know, so it was rightly replaced. But the fix names only the chains whose VNI's former record still exists. If retention has freed that, `status` is healthy and the tenants can still be crossed.
+A fix is to name every inline chain from before the upgrade, unless the cluster can show that it has freed no record. No test shows what is left.
+It was found as: "A tap with an old disk can still cross tenants on a VNI that an earlier release had given to a second tenant."

@@ -18,3 +18,5 @@ chain that still runs could then go to another tenant elsewhere, and that chain 
 So a stolen tap can keep only the VNIs that it was really given. The cost: a VNI that a tap last had under 0.5.0 is kept only at that tap.
 
 **Test.** `Changeovers.U26_*` puts a false VNI in a tap's cache. We saw it fail without the fix. The earlier test had honest taps, and asked the opposite of `AVniThatWasGivenOutAndUpSinceGoesToNoOtherTenant`.
+
+**Review of the tests,** by a second model. The old test was wrong: its tap had truly been given the VNI, so it asked for a VNI to change tenants. The new one forges a report, which is this bug, and checks both sides.

@@ -1,7 +1,9 @@
 # U4: A dropped packet's block is still vouched for if its twin passed a blind tagger or NAT.
 
-Status: open
+Status: not a bug
 Class: CLEAN
+
+**Review,** by a second model. What is left is no limit, since the healthy tagger's blocks could all be doubted. But it breaks no promise. The same bytes passed every later point in time, and promise 3 lets a drop and a replay cancel. A twin that no tagger logged is in no block that the harm could belong to. [The manual](../../docs/internals/deciding.md) states it.
 
 **Found by.** A model that listed what the documents and tests of 27175e74 admit. What follows is from its list, and is not our own run.
 
