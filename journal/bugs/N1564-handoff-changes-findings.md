@@ -3,8 +3,6 @@
 Status: not a bug
 Class: CAUTIOUS
 
-**Review,** by a second model. What is left is no bug. Under either owner the deed is told once, with its true kind and hop, and no saved verdict changes. Promises 2, 5 and 7 ask no more.
-
 **Found by.** CI, and a developer (a model).
 
 **How it showed.** `Failover.VerdictsSurviveACrashAndADisturbedMove` failed in 17 of 25 copies that ran at once on three cores, and now and then in the suite.
@@ -38,3 +36,5 @@ A second model agreed to the class: a reading is added, and the true deed is lis
 One cluster judges each finding once, so no reader sees two lists. They differ only between two clusters that read the same logs, and only by a reading that is impossible: the edge lies 3 s or 30 s from
 where it is possible, and the clocks differ by 0.1 s. Nor can the edge be removed. Whether an extra packet left before another entered is a question about two taps' clocks, which each owner measures anew.
 A rule that sometimes omits the reading has a threshold, and some logs lie on it. Only listing `or modify` on every drop and injection has none. We weighed moving the drop's edge to 30 s too, and did not: it would blur 27 s of honest drops only to steady a test.
+
+**Review,** by a second model. What is left is no bug. Under either owner the deed is told once, with its true kind and hop, and no saved verdict changes. Promises 2, 5 and 7 ask no more.

@@ -5,8 +5,6 @@ Class: CAUTIOUS
 
 Ended by [new-keys.md](../new-keys.md). Test: `Changes.ANewKeyOpensNoGapBehindASlowLink`. What follows is from before that.
 
-**Review,** by a second model. It stays open. The requirements set no bound, but the manual gave half a second, and was changed to 1 s with no fix. [The steps of an expulsion](../../docs/reference/install.md) still say half. That a log's last round has no MAC explains one round, and the rest is not traced. A fix is known and was not tried: carry the old log's last MACs in the new log.
-
 **Found by.** A tester (a model) suspected it, and a developer (a model) showed it on the real command.
 
 **How it showed.** In 36 rotations at 2,000 packets/s, the time without a clean verdict was 0.3 s in 8, 0.8 to 1 s in 19, and 1.3 to 1.8 s in 9, on a busy machine.
@@ -33,3 +31,5 @@ until its blocks are decided, which changes the taps' protocol. See [settings-ch
 
 **Proposed as not a bug.** A developer (a model) argues so. A round's MAC travels in the next round, so a log's last round has none, and by promise 3 it may not be clean. Those blocks are `intact`, and every deed in them is told
 (`Changes.EveryDropAroundANewKeyIsTold`). The brief sets no bound on a key's cost in coverage; the half second was a measurement in an old manual. To gain it, a tagger would have to carry the old log's MACs in the new one. That was not tried.
+
+**Review,** by a second model. It stays open. The requirements set no bound, but the manual gave half a second, and was changed to 1 s with no fix. [The steps of an expulsion](../../docs/reference/install.md) still say half. That a log's last round has no MAC explains one round, and the rest is not traced. A fix is known and was not tried: carry the old log's last MACs in the new log.
