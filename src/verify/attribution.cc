@@ -349,7 +349,7 @@ bool Attribution::widen(Block& home, const LooseFinding& loose, Nanos now) {
   assembler_.for_each_of_flow(home, [&](const Block& block) {
     if (block.origin.empty()) return;
     const bool in_time = earliest_sent(loose) <= block.ended && block.origin.start <= loose.to;
-    const bool in_range = in_time && block.notes && block.notes->may_hold_harm();
+    const bool in_range = in_time && !block.was_saved && block.notes && block.notes->may_hold_harm();
     waits |= in_time && !in_range && block.begin > home.begin && now <= loose.to + kLaterDoubts;
     if (&block == &home) home_at = newer;
     if (&block == &home || in_range) {

@@ -98,6 +98,12 @@ bool Judge::is_settled(const Round& round, const decide::Core& core) const {
 
 void Judge::decide(const decide::Core& core, size_t& room, std::vector<Verdict>& verdicts) {
   Sitting sitting{core, room, verdicts};
+  for (const Round& round : parts_.assembler.rounds()) {
+    if (round.blocks.empty() || round.new_log) continue;
+    if (!saved(round.log, round.first_number + round.blocks.size())) break;
+    for (const std::unique_ptr<Block>& block : round.blocks) block->was_saved = true;
+    told_.doubted = std::max(told_.doubted, round.ended);
+  }
   for (std::deque<Round>& rounds = parts_.assembler.rounds(); room > 0; rounds.pop_front()) {
     tell_strays(sitting);
     if (rounds.empty() || !is_settled(rounds.front(), core)) break;

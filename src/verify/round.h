@@ -35,6 +35,7 @@ struct Block {
   bool guessed = false;    // No evidence shows that those are its own.
   bool unchecked = false;  // Only its MAC can.
   bool told = false;
+  bool was_saved = false;  // An earlier owner gave its verdict, whatever its notes say now.
   bool is_pool = false;
   DarkEnds dark;
 

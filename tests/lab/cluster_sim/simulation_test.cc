@@ -53,6 +53,10 @@ TEST_F(Simulations, TellAReplayInAKeepaliveUnderANewOwner) {
   EXPECT_THAT(simulate(4005480, kPinned).violations, IsEmpty());
 }
 
+TEST_F(Simulations, U3_EndNoRangeInABlockThatTheLastOwnerVouchedFor) {
+  EXPECT_THAT(simulate(73100029959).violations, IsEmpty());
+}
+
 TEST_F(Simulations, N2520_AccuseNoFunctionThatMayNormalizeAndChangesNothing) {
   for (const uint64_t seed : {47, 82, 140, 238, 253})
     EXPECT_THAT(simulate(seed, {.spares_taps = true}).violations, IsEmpty()) << "seed " << seed;
