@@ -1,4 +1,4 @@
-# N1802: two of 100,000 simulated seeds doubt more than the checker allows
+# N1802: About four of 100,000 simulated seeds doubt more than the checker allows.
 
 Status: open
 Class: CAUTIOUS
@@ -24,3 +24,12 @@ Class: CAUTIOUS
 
 **Test.** `Simulations.N1802_DoubtNoMoreThanTheyNeed` has the seven. The two have none, since an expected failure by seed would turn red with any change in the nodes' messages.
 All nine were drawn before the faults had dice of their own, so `simulate --seed` plays them only up to b074d3e6.
+
+**Since.** The sweep of [U13](U13-27-100-000-fresh-simulated.md) found five more, which were read and not traced. `Simulations.Open_N1802_*` has them.
+
+| Seed | What |
+|---|---|
+| 73100014022 | `identical_copies`, as a tagger wakes from a pause of 4 s |
+| 73100023783, 74200006013 | `identical_copies`, in the blocks after a tap's gap |
+| 73100027203 | A stray of `tap_blind`, 10 s after the last fault |
+| 73100032461 | `no_evidence`, in a block with an altered copy |

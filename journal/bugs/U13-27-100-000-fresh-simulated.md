@@ -1,4 +1,4 @@
-# U13: About one fresh simulated seed in 20,000 breaks a promise, with a deed among copies beside a tap's lapse.
+# U13: About one fresh simulated seed in 15,000 fails the audit, by doubting too much or by miscounting a deed beside a tap's fault.
 
 Status: open
 Class: WRONG
@@ -25,3 +25,18 @@ Of the 65, 61 were [N2500](N2500-earlier-log-counted-again.md) and two [N2501](N
 - 4471942135: a replay beside an overflow gets no finding. Its block is `tap_overflow`, with one packet sent by policy. The replay likely passed the witness unlogged and was taken for the function's own, which the audit does not allow for.
 
 Neither has a harmed block vouched for. The full 100,000 take ten hours of one core, and were not run.
+
+**A full sweep,** by another developer (a model).
+
+| Seeds | Code | Broken |
+|---|---|---|
+| 95,000 from 73100000000 | 518afbab | 7 |
+| 35,000 from 74200000000 | 415bac47 | 2 |
+
+None has a harmed block vouched for, or a finding on an untouched connection. One was [U3](U3-finding-range-ended-clean-block.md), and is mended. Those that only doubt too much are in [N1802](N1802-needless-doubt-in-a-sweep.md). The rest were read, and not traced to the end.
+
+- 73100024990: a true drop is told once, but in a stray that is dated 4 s after it. Its block was in a log that the tagger lost.
+- 73100047398: the chain's findings count one packet more than there were deeds. The audit blames the last finding, which is right. The tagger was killed, and the verifiers lost power twice.
+- 74200001486: an injection gets no finding of its own, at the end of pauses of the tagger and a witness of 8 and 13 s. It fails on 518afbab too.
+
+**Test.** `Simulations.Open_U13_*`.

@@ -1,4 +1,4 @@
-# U4: A dropped packet's block is still vouched for if its twin passed a blind tagger or NAT.
+# U4: A dropped packet's block is still vouched for if its twin passed a blind tagger.
 
 Status: not a bug
 Class: CLEAN
@@ -21,7 +21,7 @@ A dropped packet's block is vouched for if its twin passed a blind instance, cam
   Twins that were inside the link above together were doubted there already. A retry that was sent later was not.
 
 **Fix.** When a packet leaves a link in another source's shadow, the core asks whether the function or link above has lost sight of a packet with its digest. If so, it is `identical_copies`.
-Twins that no log shows to be twins, behind a blind tagger or NAT, still cancel. To doubt those would blind every healthy sibling (H209).
+Twins that no log shows to be twins, as behind a blind tagger, still cancel. To doubt those would blind every healthy sibling (H209).
 
 **What failed.** At first a packet was taken for its own twin while the hop above had yet to read its exit, which doubted 5% of a healthy instance's packets.
 
@@ -29,4 +29,8 @@ Twins that no log shows to be twins, behind a blind tagger or NAT, still cancel.
 
 **Test.** `Excuses.U4_*`.
 
-**Left.** It was found as: "A dropped packet's block is vouched for if its twin passed a blind instance." The entry stays open for what its title says, which a reviewer (a model) read in the code.
+**Behind a NAT.** The twins have one digest as they enter, and another as they leave. So where a function that rewrites has several instances, the core keeps 32 bits of each packet's first digest, and compares those.
+That costs up to 5 bytes in a checkpoint for each undecided packet. `Excuses.U4_NorIf*` failed without it.
+
+**What is left, and why it may be a limit.** A twin that passed a blind tagger is in no log and no block. A drop beside it leaves just the logs of an honest pass, and that holds for every packet of the healthy tagger.
+To say "unknown" would doubt them all, which promise 4 forbids (H209). Promise 3 lets a drop and an identical copy cancel. The same holds for two packets that become twins only inside a blind function.

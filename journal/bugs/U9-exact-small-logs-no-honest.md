@@ -28,3 +28,7 @@ A packet that came out 400 ms after three of them waited until those were 3 s ol
 The false ones were not traced. Likely an entry had left unlogged and the function's own copy was taken for it, or the generator does not hold such a function to the limit. It was undone: a function can escape it by repeating the overtakers, so it gains little.
 
 That run also showed a silent log with no `may_send`, 31020749. Only a class's first exit counts as an overtaker, and there the third is a second copy.
+
+**A second attempt that failed.** Another developer (a model) let such a function's exits overtake like a link's, since the limit goes by bytes. That is four lines. `Oracle`, held to the same rule, then had no silent log with `may_send` in 100,000.
+But four of the usual `Histories` (2631, 4866, 5880 and 6259) got a finding at an honest hop. In the one that we read, it was a `drop` at the function that may send. Likely its own early copies had overtaken its queue, which its permission allows. It was undone.
+Counting each copy's exit as an overtaker was tried and undone with it. It did not mend 31020749, where the held packet has a later copy too.

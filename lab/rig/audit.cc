@@ -359,10 +359,11 @@ class Auditor {
   }
 
   // Behind a NAT that renumbers them, nothing says which of the lookalikes that were inside together was
-  // harmed.
+  // harmed. Without a NAT they are of one connection.
   bool may_be_a_harmed_lookalike(const History::Packet& packet) const {
     return packet.renumbered && std::ranges::any_of(history_.acts, [&](const Act& act) {
              return act.kind != Kind::kInject && act.from > 0 && history_.packets[act.packet].renumbered &&
+                    (!history_.sent_as.empty() || act.connection == packet.connection) &&
                     std::abs(history_.packets[act.packet].departed - packet.departed) < kVerifierSlack;
            });
   }

@@ -1,5 +1,6 @@
 // Plays random histories, and holds the core's answers to what was really done. A run of one seed prints it.
 #include <fmt/ranges.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -387,6 +388,11 @@ TEST(Histories, N1200_AHeldCopyThatHidesInItsStreamIsCountedOnce) {
 TEST(Histories, N1403_CapsAccuseNobody) {
   Tally tally;
   for (const uint64_t seed : {41'011'954, 41'070'992}) Case(seed, true, tally, true).check();
+}
+
+TEST(Histories, Open_N2900_ANewKeyChangesNoAnswerWithLittleRoom) {
+  Tally tally;
+  EXPECT_NONFATAL_FAILURE(Case(51'000'823, false, tally, true).check(), "a new key");
 }
 
 TEST(Histories, OfPlainChains) { play_histories(false); }

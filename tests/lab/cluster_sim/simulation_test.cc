@@ -57,6 +57,22 @@ TEST_F(Simulations, U3_EndNoRangeInABlockThatTheLastOwnerVouchedFor) {
   EXPECT_THAT(simulate(73100029959).violations, IsEmpty());
 }
 
+// A change in the nodes' messages may move any one seed's story, so each of these has all that are known.
+constexpr std::array<uint64_t, 5> kDoubting{73100014022, 73100027203, 74200006013, 73100023783, 73100032461};
+constexpr std::array<uint64_t, 3> kMiscounting{74200001486, 73100024990, 73100047398};
+
+bool keeps_promises(uint64_t seed) { return simulate(seed).violations.empty(); }
+
+TEST_F(Simulations, Open_N1802_DoubtNoMoreThanTheyNeedInAnySeed) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(std::ranges::all_of(kDoubting, keeps_promises)), "kDoubting");
+}
+
+TEST_F(Simulations, Open_U13_KeepEveryPromiseInAnySeed) {
+  const bool kept =
+      std::ranges::all_of(kMiscounting, keeps_promises) && std::ranges::all_of(kDoubting, keeps_promises);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(kept), "kept");
+}
+
 TEST_F(Simulations, N2520_AccuseNoFunctionThatMayNormalizeAndChangesNothing) {
   for (const uint64_t seed : {47, 82, 140, 238, 253})
     EXPECT_THAT(simulate(seed, {.spares_taps = true}).violations, IsEmpty()) << "seed " << seed;

@@ -1,0 +1,14 @@
+# N2900: In about one generated history in 2,500 with little room, a new key changes the core's answers.
+
+Status: open
+Class: TEST
+
+**Found by.** A developer (a model), in 20,000 fresh histories from 51000000.
+
+**How it showed.** Eight failed `Histories.WithShortFramesPiecesALateStartAndLittleRoom`, with "a new key changes the answers" and nothing else. The usual seeds pass.
+
+**Cause.** Not traced. It may be [U7](U7-move-trimmed-checkpoint-excuses-injections.md): a filter of forgotten names cannot be renamed.
+
+**How to see it.** `CW_FIRST_SEED=51000823 CW_SEEDS=1 build/decide_tests --gtest_filter='*LittleRoom'`
+
+**Test.** `Histories.Open_N2900_*`.
