@@ -1,6 +1,6 @@
 # N3040: In capture files, a link can replay ARP unseen in front of a function that may talk and drop.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 74e59a0b.
@@ -11,3 +11,5 @@ Class: CLEAN
 **Cause.** `pass_unknown` skips a neighbour's frame if a later talker's output has it. `Survey::has_chatter` knows neither how often nor when, so one frame there hides any number.
 
 **Test.** `tests/bugs/captures/replayed_arp_before_talker_untold.py` is expected to fail, and passes with `--control`.
+
+**Fix.** A later function explains only as many copies as its output has. The script is now marked as fixed.

@@ -427,7 +427,13 @@ void Reconciler::pass_unknown(Dissected frame, packet::Interior::Tie tie) {
   // lies on both sides of one that may talk counts from its output on, and is in doubt.
   const bool may_talk = place_.may_send || (place_.extras & kLinkTalk) != 0;
   const auto has_it = [&](const Survey* other) { return other->has_chatter(frame); };
-  if (is_neighbours && !may_talk && std::ranges::any_of(place_.talkers, has_it)) return;
+  const auto sent_as_many = [&](const Survey* talker) {
+    return has_it(talker) && talker->copies_of(frame) > flooded_back_[frame.digest];
+  };
+  if (is_neighbours && !may_talk && std::ranges::any_of(place_.talkers, sent_as_many)) {
+    ++flooded_back_[frame.digest];
+    return;
+  }
   const bool on_both_sides = is_neighbours && may_talk && std::ranges::any_of(pairs_, [&](const Pair& pair) {
                                return has_it(&pair.earlier);
                              });

@@ -224,6 +224,7 @@ class Reconciler {
   uint64_t all_lost_ = 0;
   size_t most_merged_ = 1;
   std::set<uint32_t> segment_sizes_;  // The longest few of the TCP payloads that have entered the function.
+  std::map<Digest, uint64_t> flooded_back_;  // Copies of chatter that were put down to a later function.
   boost::unordered_flat_map<Tag, packet::Digested> known_as_;  // Where an original's tag is not the frame's.
 };
 

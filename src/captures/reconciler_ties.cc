@@ -38,7 +38,8 @@ void Reconciler::keep_for_function(Dissected frame, std::vector<Original::Part> 
   const auto is_whole = [](const Original::Part& part) {
     return part.to - part.from == part.size && !part.of->packet.inner.fragment;
   };
-  const bool shows_more = parts.size() == 1 && parts.front().of->packet.origin;
+  const bool shows_more = std::ranges::any_of(
+      parts, [](const Original::Part& part) { return part.of->packet.origin.has_value(); });
   if (frame.inner.connection.proto == packet::kTcp && !shows_more && std::ranges::all_of(parts, is_whole))
     return;
   for (const Original::Part& part : parts) {

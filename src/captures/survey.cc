@@ -163,6 +163,7 @@ void Survey::note(const packet::CapturedFrame& captured, const Dissected& frame)
   if (frame.chatter != packet::Chatter::kNone) {
     Hashes& heard = frame.chatter == packet::Chatter::kOneLink ? link_chatter_ : subnet_chatter_;
     if (heard.size() < kMaxHabitKeys) heard.insert({frame.sender, frame.digest});
+    if (uint64_t* copies = slot(chatter_copies_, frame.digest)) ++*copies;
   }
 }
 

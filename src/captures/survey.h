@@ -53,6 +53,11 @@ class Survey {
     return subnet_chatter_.contains(chatter.digest) || link_chatter_.contains(chatter.digest);
   }
 
+  uint64_t copies_of(const Dissected& chatter) const {
+    const auto found = chatter_copies_.find(chatter.digest);
+    return found == chatter_copies_.end() ? 0 : found->second;
+  }
+
   // By the ends of each mirror: what it means if a frame has other headers there than in the other capture.
   // They are the traffic's own if nearly all are the same, and two sessions' if few are and all is mirrored.
   boost::unordered_flat_map<uint64_t, Likeness> compare_mirrors(const Survey& other) const;
@@ -136,6 +141,7 @@ class Survey {
   boost::unordered_flat_map<uint64_t, FormCount> forms_;
   Hashes link_chatter_;  // Senders and digests.
   Hashes subnet_chatter_;
+  Counts chatter_copies_;                // By digest.
   std::map<uint64_t, Hashes> mirrored_;  // By their ends: the first frames in mirrors, with their headers.
   uint64_t in_mirrors_ = 0;
   uint64_t errors_ = 0;  // ICMP packets.

@@ -3,7 +3,7 @@
 
 Control: the second function has no `link_talk`.
 """
-# Open: N3040
+# Fixed: N3040
 from files import CLIENT, CONTROL, MS, SERVER, main, paced, read_pcap, tag, text, udp, verify, write_pcap
 
 OWN = bytes.fromhex("00005e0053aa")

@@ -3,7 +3,7 @@
 
 Control: the ids rise.
 """
-# Open: N3042
+# Fixed: N3042
 from files import CLIENT, CONTROL, MS, START, US, main, read_pcap, tag, tcp, text, verify, write_pcap
 
 MIDDLE, PUBLIC = bytes([203, 0, 113, 1]), bytes([203, 0, 113, 2])
