@@ -41,3 +41,5 @@ The present ones are the shortest of 60,000 random small logs whose answers diff
 **Test.** None of its own. `simulate --seeds 20000` and `CW_HISTORIES=10 build/verify_tests` show it, and take too long for CI.
 
 **Review of the tests,** by a second model. A seed that passes without its fix is no test of that fix, and each of the six has a direct one. We did not take the fixes out again. Nothing showed those runs to be wrong, though, and the entry does not say that they still passed with the fixes in. They should be put back as plain seeds.
+
+Those six pinned tests are back, beside the direct ones.

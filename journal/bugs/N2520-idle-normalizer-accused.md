@@ -20,3 +20,4 @@ That left 3 of 400 seeds, in which the audit did not know that bare acknowledgem
 **Review of the tests,** by a second model. The simulator was wrong to give an exit before its entry. The test's seed 4 became 47, with no reason given. We ran seed 4, and it passes too.
 The audit is now looser than it need be, so this is open again. `is_tied` is never cleared, though the next change of settings withdraws `normalize`. For the rest of that run, empty segments have the looser bounds on policy drops and count as lookalikes. That should end once the permission has.
 It was found as: "In the simulator, a function that is allowed `normalize` and changes nothing is now and then accused of altering or dropping a TCP segment."
+Seed 4 is back in the test.

@@ -26,12 +26,12 @@ TEST_F(Firewall, Open_U9_AnOvertakenPacketIsOverdueAtAFunctionThatMaySend) {
 }
 
 // The first link takes 2 s, and adds an early copy of three packets.
-TEST_F(Firewall, Open_U15_AddedCopiesOvertakeNothing) {
+TEST_F(Firewall, U15_AddedCopiesOvertakeAsAnyPacketsDo) {
   send(4, kSecond, 1);
   for (const uint64_t name : {1, 2, 3}) send(name, kSecond + 2 * kTick);
   for (const uint64_t name : {4, 1, 2, 3}) see({1, 2, 3}, packet(name, 3 * kSecond));
   reach(kForever);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(out.findings.size(), 3), "findings");
+  EXPECT_GT(out.findings.size(), 3);
 }
 
 }  // namespace

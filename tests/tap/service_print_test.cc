@@ -1,6 +1,6 @@
 #include "tap/service_print.h"
 
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 namespace cw::tap {
 namespace {
@@ -22,6 +22,13 @@ TEST(PoolServices, AFewServersStayApartSoThatAScanOfTheirNeighboursIsNoBlackout)
   PoolServices services;
   for (int i = 0; i < 100; ++i)
     EXPECT_EQ(services.print(to(1 + i % 12, 443)), service_print(to(1 + i % 12, 443)));
+}
+
+TEST(PoolServices, Open_G17_AndSoDoTwentyServers) {
+  PoolServices services;
+  std::set<uint16_t> passed;
+  for (int i = 0; i < 100; ++i) passed.insert(services.print(to(1 + i % 20, 443)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(passed.contains(services.print(to(99, 443)))), "passed");
 }
 
 }  // namespace

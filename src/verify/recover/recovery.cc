@@ -105,6 +105,11 @@ void Recovery::add_settings(const Change& change) {
     if (hop.rules.may_make()) makers_ |= 2U << point;
     ++point;
   }
+  // Selectors may go by a frame's VLAN.
+  for (size_t leaves = 2; const Leg& leg : legs_of(chain)) {
+    if ((permissions_of(chain.functions(leg.function)) & kRetag) != 0) makers_ |= 1U << leaves;
+    leaves += 2;
+  }
 }
 
 bool Recovery::has_caught_up() const {

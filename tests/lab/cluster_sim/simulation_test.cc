@@ -74,7 +74,7 @@ TEST_F(Simulations, Open_U13_KeepEveryPromiseInAnySeed) {
 }
 
 TEST_F(Simulations, N2520_AccuseNoFunctionThatMayNormalizeAndChangesNothing) {
-  for (const uint64_t seed : {47, 82, 140, 238, 253})
+  for (const uint64_t seed : {4, 47, 82, 140, 238, 253})
     EXPECT_THAT(simulate(seed, {.spares_taps = true}).violations, IsEmpty()) << "seed " << seed;
 }
 
@@ -119,6 +119,28 @@ TEST_F(Simulations, N1420_RecordTheUnreadLogsOfAnIdleChain) {
 
 TEST_F(Simulations, N1423_GoOnThoughTheClocksArePlacedBadly) {
   EXPECT_FALSE(any_shows("still behind", {3664325871004553}));
+}
+
+TEST_F(Simulations, N1401_NameNoUntouchedConnection) {
+  EXPECT_FALSE(any_shows("false finding", {3664325871008613}));
+}
+
+TEST_F(Simulations, N1242_LeaveNoBlockUnknownWithoutCause) {
+  EXPECT_FALSE(any_shows("unknown", {355176027001624, 355176027002131, 355176027002631}));
+}
+
+TEST_F(Simulations, N1244_CallNoListCompleteTooSoon) { EXPECT_FALSE(any_shows("stale", {355176027005415})); }
+
+TEST_F(Simulations, N1421_BeginTheRecordOfALogBeforeItsFirstPacket) {
+  EXPECT_THAT(simulate(910000977, kPinnedWithSmallLogs).violations, IsEmpty());
+}
+
+TEST_F(Simulations, N1422_VouchForNoRunThatTheLastOwnerLost) {
+  EXPECT_FALSE(any_shows("vouched for", {1059185357003377}));
+}
+
+TEST_F(Simulations, N1424_CountAModificationBehindAFunctionOnce) {
+  EXPECT_FALSE(any_shows("false finding", {9003001145}));
 }
 
 TEST_F(Simulations, N1426_ListAModificationAmongCopies) {
