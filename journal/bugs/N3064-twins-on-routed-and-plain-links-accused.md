@@ -11,3 +11,5 @@ All 20 read `modify` (2 runs), and none if it sent other bytes (1 run). 518afbab
 **Cause.** Only read. Since N2100's fix an exit has two envelopes, and `Counter::leave` takes the first that fits. The plain link's packet so takes its routed twin's entry, and the twin, whose TTL has fallen, fits none.
 
 **Test.** `tests/finds/history/twins_on_routed_and_plain_links_accused.py`, which is expected to fail.
+
+**Why N2100's fix stays.** The bug before it was a false `clean` that any link could cause. This one needs a function that sends the very bytes that go past it.

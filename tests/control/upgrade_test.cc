@@ -1,5 +1,7 @@
 #include "control/upgrade.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "control/machine.h"
 #include "raft/saved_state.h"
 #include "tests/control/fixture.h"
@@ -132,6 +134,38 @@ TEST_F(Upgrade, N915_IsNotCompleteWhileAnInlineChainHasAVniThatWasAnothers) {
   again.set_tenant("bolt");
   EXPECT_FALSE(fleet_.apply(again));
   EXPECT_TRUE(fleet_.apply(watched(again)));
+}
+
+TEST_F(Upgrade, Open_N915_NorIfTheFormerChainHasBeenFreed) {
+  upgrade_from([](ClusterState& state, const std::string&) {
+    pb::ChainRecord second = *state.chain(1);
+    pb::ChainRecord freed;
+    freed.mutable_chain()->set_id(1);
+    freed.mutable_chain()->set_removed(true);
+    freed.set_retired(true);
+    freed.set_freed(true);
+    state.put(freed);
+    second.mutable_chain()->set_id(state.next_chain_id());
+    second.mutable_chain()->set_tenant("bolt");
+    state.put(second);
+  });
+  ASSERT_LT(fleet_.time_until_in_step(30 * kSecond), kForever);
+  fleet_.world().run_for(10 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(fleet_.status()->health(), "healthy"), "healthy");
+}
+
+TEST_F(Upgrade, Open_N2840_MakesNoSpareOfAnEdgeThatHadLostItsTaps) {
+  upgrade_from([](ClusterState& state, const std::string&) {
+    pb::NodeRecord verifier;
+    *verifier.mutable_spec() = node_spec(pb::NodeSpec::VERIFIER, 9, "server-9");
+    state.put(verifier);
+    pb::NodeRecord moved = *state.node("tagger-0");
+    moved.mutable_past()->add_machines()->set_server("server-9");
+    state.put(moved);
+  });
+  fleet_.world().run_for(30 * kSecond);
+  const ClusterState& state = *fleet_.state();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(state.is_edge(state.work("verifier-9").host)), "is_edge");
 }
 
 TEST_F(Upgrade, AChangeThatAwaitedANewInlineTapIsWithdrawn) {

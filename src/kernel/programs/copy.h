@@ -73,7 +73,8 @@ CW_INLINE void note_fill(Crowding& crowding, Shared& state, __u64 used) {
 CW_INLINE bool has_share(SlotCounts& counts, Crowding& tenant, const Shared& state, __u64 used, __u64 room) {
   if (counts.shed != 0) return false;
   if (used < state.ring_bytes / 2) return true;
-  if (counts.own.bytes + used >= state.ring_bytes || tenant.bytes / 3 + used >= state.ring_bytes)
+  const __u64 times = counts.own.bytes * 8 < tenant.bytes ? 3 : 2;  // The last part is for its quiet chains.
+  if (counts.own.bytes + used >= state.ring_bytes || tenant.bytes / times + used >= state.ring_bytes)
     return false;
   counts.own.bytes += room;
   tenant.bytes += room;

@@ -4,7 +4,7 @@ A bridge gets VLAN 10 and moves it to VLAN 20, as `retag` allows. Its witness is
 tampers. With `--control` the function's selectors have both VLANs.
 """
 
-# Open: N3060
+# Fixed: N3060
 import sys
 
 from harness import CONTROL, Cluster, main, show, told, udp
