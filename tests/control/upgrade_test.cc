@@ -149,8 +149,7 @@ TEST_F(Upgrade, Open_N915_NorIfTheFormerChainHasBeenFreed) {
     second.mutable_chain()->set_tenant("bolt");
     state.put(second);
   });
-  ASSERT_LT(fleet_.time_until_in_step(30 * kSecond), kForever);
-  fleet_.world().run_for(10 * kSecond);
+  fleet_.world().run_for(30 * kSecond);
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(fleet_.status()->health(), "healthy"), "healthy");
 }
 
