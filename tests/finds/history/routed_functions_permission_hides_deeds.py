@@ -4,7 +4,7 @@ A chain has a way back, and its routed firewall is allowed `reject`. Meanwhile t
 second. No node fails. With `--control` the firewall is not routed.
 """
 
-# Open: N2806
+# Fixed: N2806
 from harness import CONTROL, Cluster, main, show, told, udp
 from played import EXIT, FW_IN, FW_OUT, BothWays
 
