@@ -5,6 +5,7 @@ sends each out in VLAN 40. With `--control` the blocked frame has other bytes.
 """
 
 # Open: N3046
+# Shows: by timing
 import struct
 import time
 

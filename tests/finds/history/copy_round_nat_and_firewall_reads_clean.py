@@ -5,6 +5,7 @@ With `--control` the first function translates nothing, and has no permission to
 """
 
 # Open: N3061
+# Shows: by timing
 from harness import CONTROL, Cluster, main, show, told, udp, unknown
 from played import EXIT, FW_IN, FW_OUT, Played, port_of
 

@@ -5,6 +5,7 @@ packets. With `--control` it has no permission.
 """
 
 # Open: N3063
+# Shows: by timing
 from harness import CONTROL, Cluster, main, show, told, udp
 from played import EXIT, Played
 

@@ -5,6 +5,7 @@ Its witness is cut off only from 18 to 27 s, and the verifier is killed at 19 s.
 """
 
 # Open: N3065
+# Shows: by timing
 from harness import CONTROL, Chain, Cluster, main, untold
 
 

@@ -5,6 +5,7 @@ sends the same bytes by its own plain link. No node fails, and nobody tampers. W
 """
 
 # Open: N3064
+# Shows: by timing
 from harness import CONTROL, Cluster, main, show, told, udp
 from played import EXIT, BothWays, port_of
 

@@ -12,8 +12,9 @@ Trigger of N3081, with --towards: another tenant's one chain floods an address i
 With --control it floods an address outside.
 """
 
-# Open: N3080
+# Fixed: N3080
 # Open: N3081 --towards
+# Shows: by timing
 # Needs: cores
 
 import signal
