@@ -11,3 +11,6 @@ Class: LATE
 The start of a flood can still make others late (K85).
 
 **Test.** `Shedding.Open_K85_N2924_*` shows that lateness, on a model.
+
+**Measured after N2920's fix,** in three alternating runs on a quiet EPYC of 32 cores. In `bench overload --rate 200000` the neighbours kept 100, 99.97 and 100% at 3b8048b8, against 86.6, 95.8 and 91.7% at 518afbab. No run had a wrong verdict or a lost packet.
+A typical server covered 26,960 to 27,499 packets/s a core, against 24,594 to 28,518. N3080's fix came after these runs. The entry stays open while its test still fails.

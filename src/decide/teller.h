@@ -23,8 +23,8 @@ class Teller {
 
   // Whether so many more halves would be too many to name.
   bool is_flooded(size_t more) const { return size() + more > most_named_; }
-  // In place of add(). If its other half may yet come, that will be a sequel. Returns false if it must be added
-  // all the same.
+  // In place of add(). If its other half may yet come, that will be a sequel. Returns false if it must be
+  // added all the same.
   bool try_to_count(Half half, bool may_have_other);
   void for_each_half(const auto& visit) const { matching_.for_each(visit); }
 
