@@ -1,0 +1,14 @@
+# N3100: If two taps restart soon after a function has lost `may_drop`, its forgeries get no finding until 33 s after the withdrawal.
+
+Status: open
+Class: CLEAN
+
+**Found by.** A tester (a model), on the real programs of 96a17949.
+
+**How it showed.** By verdicts.md, taps that were down excuse extra packets for 3 s more, unless their function has `may_drop`. A function lost that, and 7 s later its witness and the tagger restarted.
+None of 20 packets that it forged 8 to 18 s after the restart got a finding (3 runs of 3). In a longer run they read `late_or_injected`, and altered packets read `drop`.
+If it never had the permission, all were told (1 run). It is a regression: 518afbab told all (2 runs).
+
+**Cause.** Only read. For N2742 the core keeps `may_drop` for 33 s. `Counter::expect_any` does not ask `without_drops`, so what entered in the gap counts as possibly held.
+
+**Test.** `tests/finds/history/withdrawn_may_drop_widens_excuse.py`, which is expected to fail.

@@ -1,0 +1,14 @@
+# N3104: A packet that entered under `may_drop` reads `inject` if that is narrowed while it is held, or is withdrawn before a new path.
+
+Status: open
+Class: WRONG
+
+**Found by.** A tester (a model), on the real programs of 96a17949.
+
+**How it showed.** chains.md says that a packet "that entered under `may_drop` may still be held for 30 s". A firewall held ten UDP packets for 12 s, and meanwhile its `may_drop` became `drop tcp`. No node failed.
+All ten were told as injected (3 runs of 3). So they were if it was withdrawn, and a `select` came 2 s later (1 run). After the withdrawal alone there was no finding (1 run).
+518afbab has it too (2 runs). It is what is left of N2742.
+
+**Cause.** Only read. Those changes begin a new core. `Recovery::start_anew` lets a function have forgotten packets only if `may_drop_` says so, and that knows only the new path's settings.
+
+**Test.** `tests/finds/history/new_path_accuses_former_holder.py`, which is expected to fail.
