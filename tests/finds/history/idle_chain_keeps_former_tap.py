@@ -4,6 +4,7 @@ One of a function's two instances leaves a chain that has no traffic. With `--co
 """
 
 # Open: N3106
+# Shows: by timing
 import time
 
 from harness import CONTROL, Chain, Cluster, main

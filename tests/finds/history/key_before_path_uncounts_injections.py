@@ -5,6 +5,7 @@ injects 20 packets. With `--control` there is no new key.
 """
 
 # Open: N3102
+# Shows: by timing
 from harness import CONTROL, Cluster, main, show, udp
 from played import EXIT, FW_IN, FW_OUT, Played
 

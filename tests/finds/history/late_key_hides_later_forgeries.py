@@ -5,6 +5,7 @@ forges 20 packets. With `--control` there is no new key.
 """
 
 # Open: N3105
+# Shows: by timing
 from harness import CONTROL, Cluster, background, main, show, told, udp
 from played import EXIT, FW_IN, FW_OUT, Played
 

@@ -5,6 +5,7 @@ withdrawn, and the function gets a `select` 2 s later. With `--control` it is on
 """
 
 # Open: N3104
+# Shows: by timing
 import sys
 
 from harness import CONTROL, Cluster, main, show, told, udp

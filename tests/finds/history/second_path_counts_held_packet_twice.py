@@ -5,6 +5,7 @@ With `--control` it keeps the `select`.
 """
 
 # Open: N3103
+# Shows: by timing
 from harness import CONTROL, Cluster, main, show, udp
 from played import EXIT, FW_IN, FW_OUT, Played, port_of
 

@@ -5,6 +5,7 @@ From 5 s after that it drops 20 more. With `--control` it never had the permissi
 """
 
 # Open: N3101
+# Shows: by timing
 import itertools
 
 from harness import CONTROL, Cluster, main, show, told, udp

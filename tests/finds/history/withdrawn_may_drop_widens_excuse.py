@@ -5,6 +5,7 @@ packets. With `--control` it never had the permission.
 """
 
 # Open: N3100
+# Shows: by timing
 from harness import CONTROL, Cluster, main, show, told, udp
 from played import EXIT, FW_IN, FW_OUT, Played
 
