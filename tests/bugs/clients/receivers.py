@@ -56,16 +56,20 @@ class Syslog:
 
 
 class Webhook:
-    """Takes `rate` requests in each second, and answers the rest with 429."""
+    """Takes `rate` requests in each second, and answers the rest with 429. The first `refusals` get 503."""
 
-    def __init__(self, cluster, tenant, token, rate, host="127.0.0.1"):
+    def __init__(self, cluster, tenant, token, rate, host="127.0.0.1", refusals=0):
         got = self.got = []
+        refused = []
 
         class Handler(http.server.BaseHTTPRequestHandler):
             protocol_version = "HTTP/1.1"
 
             def do_POST(self):
                 incident = json.loads(self.rfile.read(int(self.headers["content-length"])))
+                if len(refused) < refusals:
+                    refused.append(incident)
+                    return self.send_error(503)
                 has_room = len(got) < rate or got[-rate][0] < time.time() - 1
                 if has_room:
                     got.append((time.time(), incident))

@@ -1,0 +1,14 @@
+# N3222: A quick syslog receiver that takes over 2 s to close gets only one incident for each connection.
+
+Status: open
+Class: LATE
+
+**Found by.** A tester (a model), on the real programs of 73ce32a2. It is left of N3020.
+
+**How it showed.** push.md: "Each incident arrives at least once, within 5 s of being saved". A receiver reads up to 5,000 messages a second, and takes 2.5 s to close, as one may that first flushes them.
+`chain apply` adds 300 chains. After 45 s it had 172 of their incidents (2 of 2 runs). In the control it takes 0.3 s, and all came in 3 s.
+518afbab does not have it: all came in 8 s.
+
+**Cause.** Only read. It came with the fix of N2821. `Subscription::pace` shrinks every batch that takes over 2 s, though smaller ones are no quicker. The fix of N3020 leaves out only the delay before the first byte.
+
+**Test.** `tests/bugs/clients/slow_close_shrinks_batches.py`, which is expected to fail.

@@ -1,0 +1,13 @@
+# N3223: While a receiver's first address drops connections, every push waits 3 s for it, and most take over 5 s.
+
+Status: open
+Class: LATE
+
+**Found by.** A tester (a model), on the real programs of 73ce32a2. It is left of N2824, and 518afbab has it too.
+
+**How it showed.** push.md: "Each incident arrives at least once, within 5 s of being saved". A webhook's name has two addresses. The first drops each SYN, as a dead machine or a broken IPv6 route does.
+Of 20 incidents, 13 took from 5.1 to 6.7 s, the last as long as the first (2 of 2 runs). `push list` says `ok`. In the control the first address refuses connections, and none took over 1 s.
+
+**Cause.** Only read. `first_address_` moves only after a try that delivers nothing. `Errand::connect` goes on to the second address within the try, and does not say so.
+
+**Test.** `tests/bugs/clients/silent_first_address_delays_pushes.py`, which is expected to fail.
