@@ -90,7 +90,7 @@ struct ChainVerifier::Parts {
             layout, saved,
             {options.began, in_kernel(chain.tagger()) && options.mark.log == 0 ? options.added_by : kForever,
              options.wall_offset}),
-        is_catching_up(span.changes().size() > 1) {
+        is_catching_up(options.is_catching_up) {
     for (size_t index = 0; index < layout.sources().size(); ++index) {
       const decide::Source source = layout.sources()[index].id;
       if (span.stays(source).front().joined && saved.place.find(source) == nullptr)

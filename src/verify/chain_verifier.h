@@ -36,6 +36,9 @@ class ChainVerifier {
 
     Nanos added_by = kForever;  // The chain was there at this time on the timeline.
 
+    bool is_catching_up =
+        false;  // The ledger's checkpoint, which may be older than this one, needs earlier settings.
+
     FoldBoard* folds = nullptr;  // Shared with the verifier's other chains. It must outlast them.
 
     recover::BoundsOf bounds_of;

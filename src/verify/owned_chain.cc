@@ -248,6 +248,7 @@ void OwnedChain::resume() {
                                    .called_complete = std::max(list_->claimed_at(), decided_),
                                    .doubt_until = feeds_.doubt_until(),
                                    .added_by = list_->added_by(),
+                                   .is_catching_up = history_.has_earlier(),
                                    .folds = &host_.folds,
                                    .mark = list_->mark(),
                                    .checkpoint = list_->checkpoint()});

@@ -217,5 +217,15 @@ TEST(Taggers, H213_APausedOnesPacketsAreCountedOnce) {
   EXPECT_EQ(left, 0);
 }
 
+TEST(IdleChain, N3106_IsSoonDoneWithAnInstanceThatLeft) {
+  for (Nanos phase = 0; phase < kSecond; phase += 50 * kMillisecond) {
+    NetworkRig rig(1, {{"tagger"}, {"fw", 2}, {"exit"}});
+    rig.world().run_for(5 * kSecond + phase);
+    rig.list(1, {0});
+    rig.world().run_for(20 * kSecond);
+    EXPECT_FALSE(rig.verifier().program<SimVerifier>()->service.needs_earlier_settings(1)) << phase;
+  }
+}
+
 }  // namespace
 }  // namespace cw::lab
