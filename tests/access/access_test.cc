@@ -123,6 +123,7 @@ TEST_F(Access, OnlyAChainsVerifierWritesItsVerdicts) {
     command.set_owner(7);
     command.mutable_writes()->Assign(writes.begin(), writes.end());
     const auto answer = Caller(settings_, node).call_leader(1, ledger::kWrite, ledger::pack_command(command));
+    EXPECT_TRUE(answer || answer.error().code != Code::kUnavailable) << answer.error().message;
     return answer ? *parse_message<pb::LedgerResult>(*answer) : pb::LedgerResult();
   };
   const auto claim = [](ChainId chain, uint64_t assignment) {
@@ -146,8 +147,9 @@ TEST_F(Access, OnlyAChainsVerifierWritesItsVerdicts) {
     assignment = assignment % 8 + 1;
     own =
         write("verifier-2", {claim(1, assignment), claim(2, assignment), claim(3, 1), claim(2, UINT32_MAX)});
-    return own.writes_size() == 4 && own.writes(1).refusal().empty();
+    return HasFailure() || (own.writes_size() == 4 && own.writes(1).refusal().empty());
   }));
+  ASSERT_FALSE(HasFailure());
   EXPECT_THAT(refusals(own), ElementsAre(not_its, "", not_its, not_its));
 
   // Another server knows the owner's number, the epoch and the place in the list.
