@@ -58,7 +58,7 @@ class Syslog:
 class Webhook:
     """Takes `rate` requests in each second, and answers the rest with 429. The first `refusals` get 503."""
 
-    def __init__(self, cluster, tenant, token, rate, host="127.0.0.1", refusals=0):
+    def __init__(self, cluster, tenant, token, rate, host="127.0.0.1", refusals=0, address="127.0.0.1"):
         got = self.got = []
         refused = []
 
@@ -75,7 +75,7 @@ class Webhook:
                     got.append((time.time(), incident))
                 self.wfile.write(b"HTTP/1.1 %d X\r\nContent-Length: 0\r\n\r\n" % (200 if has_room else 429))
 
-        server = http.server.ThreadingHTTPServer(("127.0.0.1", PORT), Handler)
+        server = http.server.ThreadingHTTPServer((address, PORT), Handler)
         server.handle_error = lambda *_: None
         server.socket = subscribe(cluster, tenant, token, "https", host).wrap_socket(server.socket, server_side=True)
         thread(server.serve_forever)
