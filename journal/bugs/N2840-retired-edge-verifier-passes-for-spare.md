@@ -1,6 +1,6 @@
-# N2840: If an edge server's taps were removed or moved under an earlier release, its verifier is still given other servers' chains and keys.
+# N2840: Once an edge server's taps are removed or moved, its verifier is given other servers' chains and keys.
 
-Status: open
+Status: fixed
 
 Class: SECURITY
 
@@ -21,7 +21,12 @@ Here the certificate lists them still.
 **Fix.** When a tap leaves a server, that server's verifiers are marked, and a server with a marked verifier is still an edge. Going by the certificate would not do, since a renewal drops the nodes that have left.
 A verifier that had lost its taps under an earlier release is not marked.
 
-**Test.** `Claims.N2840_*`, which we saw fail without the fix. The tester's script passed both ways, and is gone.
+**The earlier test.** `Claims.N2840_*`, which we saw fail without the fix. The tester's script passed both ways, and is gone.
 
 **Reopened** by a second model, from reading. The fix marks a verifier only as a tap leaves, so an upgraded cluster keeps the bug for servers that were retired before. Promise 10 has no such exception. The upgrade could mark each verifier that it cannot show to be a spare. No test shows what is left.
 It was found as: "Once an edge server's taps are removed or moved, its verifier is given other servers' chains and keys."
+
+**What closed it again.** The upgrade marks each verifier on a server from which a tap has moved. Of a removed tap an earlier release kept only the name, so nothing in the cluster tells its server from a spare's.
+Marking every verifier with no taps would take all real spares away. So the changelog has a step: remove such a verifier too.
+
+**Test.** `Upgrade.N2840_*`, which we saw fail without the fix.

@@ -1,6 +1,6 @@
-# N915: A tap with an old disk can still cross tenants on a VNI that an earlier release gave to a second tenant, and the upgrade does not name it if retention has freed the first chain's record.
+# N915: A tap with an old disk can cross tenants on a VNI that an earlier release gave to a second tenant.
 
-Status: open
+Status: fixed
 Class: SECURITY
 
 **Found by.** A tester (a model) foresaw it, and a developer (a model) ran it.
@@ -26,8 +26,18 @@ The upgrade could name those, and not count as complete until each has a success
 **What closed it.** That was built. The upgrade notes each VNI that an inline chain of another tenant once had. No new inline chain may take it, and `status` is `degraded`, with their names, until each chain on one has had a successor.
 Only the operator can switch a sender to another VNI, so that is a step of the upgrade. The cluster cannot know of a former chain whose record retention has freed.
 
-**Test.** `Upgrade.N915_*`, which we saw fail without the fix. It replaces the test that was expected to fail, which asked the tap to tell an old disk from a long stop.
+**The earlier test.** `Upgrade.N915_*`, which we saw fail without the fix. It replaces the test that was expected to fail, which asked the tap to tell an old disk from a long stop.
 
 **Reopened** by a second model, from reading. The old test asked what no tap can know, so it was rightly replaced. But the fix names only the chains whose VNI's former record still exists. If retention has freed that, `status` is healthy and the tenants can still be crossed.
 A fix is to name every inline chain from before the upgrade, unless the cluster can show that it has freed no record. No test shows what is left.
 It was found as: "A tap with an old disk can still cross tenants on a VNI that an earlier release had given to a second tenant."
+
+**What closed it again.** Records have been freed only since 0.5.0, which checked each new chain against them first. So a freed record can hide a hand-over only from a chain that is older, and those are known by a first change with no author.
+The upgrade now names each such inline chain if another tenant has had a chain freed. Reading showed a second gap: before 0.5.0 a chain's VNI could be changed, and only its history says so. Then every other tenant's inline chains are named.
+
+Our first try named all inline chains whenever another tenant had freed a chain or lost some history. In the test that was 2,500 successors for chains that could not be at fault, so we narrowed it.
+
+**Cost.** A named chain may be innocent. A chain that 0.5.0 took from its settings file at the first start has no author either, and counts as old.
+The cluster has no trace of a change of VNI that has left its chain's last 64 changes.
+
+**Test.** `Upgrade.N915_*`. We saw the first forms of the two new ones fail without the fix. They replace the one that was expected to fail, whose freed record had no tenant, as none really does.

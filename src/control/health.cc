@@ -74,7 +74,7 @@ void judge_health(pb::ClusterStatus& status, std::vector<std::string> held_reten
   add_problem(status, "retention times that erase nothing since the restore; set each again with `retention`",
               std::move(held_retentions));
   add_problem(status,
-              "inline chains on VNIs that another tenant once had; give each a successor on a new VNI",
+              "inline chains on VNIs that another tenant may have had; give each a successor on a new VNI",
               std::move(on_others_vnis));
   check_nodes(status, "nodes whose disks are full", &pb::NodeStatus::disk_full);
   check_nodes(status, "ledger nodes with no room for verdicts; add room or shorten `retention`",

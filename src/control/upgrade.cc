@@ -40,8 +40,39 @@ void end_rollout(Edit edit, pb::ChainRecord record) {
   change_chain(edit, std::move(record), readdressed(std::move(wanted), nodes_of(edit.state)));
 }
 
+// Before paths were fixed, a chain's VNI could change, and nothing kept the former one. Changes had no author
+// then. A record that has been freed since hides its VNI too, though only from chains of that time: later
+// ones were checked against it.
+class ForgottenVnis {
+ public:
+  explicit ForgottenVnis(const ClusterState& state) {
+    for (const auto& [name, tenant] : state.tenants()) {
+      if (tenant.has_last_freed()) freed_.insert(name);
+    }
+    const auto set_vni = [](const pb::SettingsChange& change) {
+      return change.by().empty() && change.what().find("vni set to") != std::string::npos;
+    };
+    for (const pb::ChainRecord& record : state.chains()) {
+      if (std::ranges::any_of(record.history(), set_vni)) changed_.insert(record.chain().tenant());
+    }
+  }
+
+  bool may_include(const pb::ChainRecord& record) const {
+    const auto has_other = [&](const auto& tenants) {
+      return tenants.size() > tenants.count(record.chain().tenant());
+    };
+    const bool is_old = record.history().empty() || record.history(0).by().empty();
+    return has_other(changed_) || (is_old && has_other(freed_));
+  }
+
+ private:
+  std::set<std::string> changed_;
+  std::set<std::string> freed_;
+};
+
 // Earlier releases let a VNI go to another tenant. It stays with the last one.
 void note_vni_owners(ClusterState& state) {
+  const ForgottenVnis forgotten(state);
   std::set<std::pair<uint32_t, std::string>> forwarded;
   for (const bool live : {false, true}) {
     for (const pb::ChainRecord& record : state.chains()) {
@@ -53,11 +84,28 @@ void note_vni_owners(ClusterState& state) {
         forwarded.emplace(former.vni(), chain.tenant());
       }
       state.give_vni(chain);
-      if (has_inline_tap(chain)) forwarded.emplace(chain.vni(), chain.tenant());
+      if (!has_inline_tap(chain)) continue;
+      forwarded.emplace(chain.vni(), chain.tenant());
+      if (forgotten.may_include(record)) state.note_changed_hands(chain.vni());
     }
   }
   for (const auto& [vni, tenant] : forwarded) {
     if (*state.owner_of_vni(vni) != tenant) state.note_changed_hands(vni);
+  }
+}
+
+// Earlier releases marked no verifier when a tap moved away from its server.
+void note_former_edges(ClusterState& state) {
+  std::set<std::string> servers;
+  for (const auto& [name, node] : state.nodes()) {
+    if (!is_tap(node.spec().role())) continue;
+    for (const pb::NodeRecord::Former& machine : node.past().machines()) servers.insert(machine.server());
+  }
+  for (const std::string& name : std::vector(state.verifiers().begin(), state.verifiers().end())) {
+    pb::NodeRecord verifier = *state.node(name);
+    if (!servers.contains(verifier.spec().host())) continue;
+    verifier.set_had_taps_beside(true);
+    state.put(std::move(verifier));
   }
 }
 
@@ -105,6 +153,7 @@ void migrate(Edit edit) {
     if (!record.retired()) end_rollout(edit, record);
   }
   note_vni_owners(state);
+  note_former_edges(state);
   end_sessions(edit);  // Earlier releases' backups have their keys.
   pb::ClusterSettings settings = state.settings();
   settings.set_edition(kEdition);

@@ -136,24 +136,40 @@ TEST_F(Upgrade, N915_IsNotCompleteWhileAnInlineChainHasAVniThatWasAnothers) {
   EXPECT_TRUE(fleet_.apply(watched(again)));
 }
 
-TEST_F(Upgrade, Open_N915_NorIfTheFormerChainHasBeenFreed) {
+TEST_F(Upgrade, N915_NorIfAChainIsOlderThanFixedPathsAndAnotherTenantsWasFreed) {
   upgrade_from([](ClusterState& state, const std::string&) {
-    pb::ChainRecord second = *state.chain(1);
-    pb::ChainRecord freed;
-    freed.mutable_chain()->set_id(1);
-    freed.mutable_chain()->set_removed(true);
-    freed.set_retired(true);
-    freed.set_freed(true);
-    state.put(freed);
+    pb::TenantRecord tenant;
+    tenant.set_name("bolt");
+    tenant.mutable_last_freed()->set_revision(1);
+    state.put(tenant);
+    for (ChainId id = 2; id < state.next_chain_id(); ++id) {
+      pb::ChainRecord later = *state.chain(id);
+      later.mutable_history(0)->set_by("operator");
+      state.put(later);
+    }
+  });
+  fleet_.world().run_for(30 * kSecond);
+  EXPECT_THAT(fleet_.status()->problems(),
+              testing::ElementsAre(testing::EndsWith("VNI: acme/chain-0 (VNI 1)")));
+}
+
+TEST_F(Upgrade, N915_NamesOnlyOtherTenantsChainsIfOneHasChangedItsVni) {
+  upgrade_from([](ClusterState& state, const std::string&) {
+    pb::ChainRecord first = *state.chain(1);
+    pb::ChainRecord second = first;
+    first.add_history()->set_what("vni set to 1");
+    state.put(first);
     second.mutable_chain()->set_id(state.next_chain_id());
     second.mutable_chain()->set_tenant("bolt");
+    second.mutable_chain()->set_vni(9000);
     state.put(second);
   });
   fleet_.world().run_for(30 * kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(fleet_.status()->health(), "healthy"), "healthy");
+  EXPECT_THAT(fleet_.status()->problems(),
+              testing::ElementsAre(testing::EndsWith("VNI: bolt/chain-0 (VNI 9000)")));
 }
 
-TEST_F(Upgrade, Open_N2840_MakesNoSpareOfAnEdgeThatHadLostItsTaps) {
+TEST_F(Upgrade, N2840_MakesNoSpareOfAnEdgeWhoseTapsHadMoved) {
   upgrade_from([](ClusterState& state, const std::string&) {
     pb::NodeRecord verifier;
     *verifier.mutable_spec() = node_spec(pb::NodeSpec::VERIFIER, 9, "server-9");
@@ -164,7 +180,7 @@ TEST_F(Upgrade, Open_N2840_MakesNoSpareOfAnEdgeThatHadLostItsTaps) {
   });
   fleet_.world().run_for(30 * kSecond);
   const ClusterState& state = *fleet_.state();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(state.is_edge(state.work("verifier-9").host)), "is_edge");
+  EXPECT_TRUE(state.is_edge(state.work("verifier-9").host));
 }
 
 TEST_F(Upgrade, AChangeThatAwaitedANewInlineTapIsWithdrawn) {
