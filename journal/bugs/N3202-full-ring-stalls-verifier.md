@@ -1,0 +1,18 @@
+# N3202: After a paused witness has filled its ring, the verifier cannot catch up on a chain of 10,000 packets/s, so tampering between healthy taps gets no finding.
+
+Status: open
+Class: CLEAN
+
+**Found by.** A tester (a model), on the real programs of 73ce32a2.
+
+**How it showed.** Promise 4 lets a tap's trouble excuse only its own time, and what it can explain. On a chain of 20,000 packets/s the last witness was paused from 1 to 21 s.
+None of 20 drops on `tagger>fw` from 25 to 29 s got a finding (2 runs of 2). They read `tap_blind` at every tap. If the witness was cut off instead, which leaves the same backlog, all were told (1 run). 518afbab has it too (1 run).
+At 30,000 packets/s the verifier logged `cannot catch up`, and drops on that link were untold from 11 s until 10 s after the pause (3 runs of 3). A pause of 30 s at 10,000 packets/s did the same (1 run).
+Other work shared the cores, but in the run that we watched the verifier's side threads had a whole core between them. It worked off 30 s of backlog at 50,000 packets/s with no gap (2 runs).
+A paused tagger, and a killed witness or exit, also ended in a skip with five such clusters on five cores (1 run each). With two clusters the killed witness did not (1 run).
+[N2964](N2964-starved-chain-skips-a-pause-as-blind.md) may be this bug. It needs no starved server, and it hides deeds.
+
+**Cause.** Each packet that passed unlogged stays in `Teller::untold_` for 3 s, and each tick walks all of those several times.
+`perf` showed `Fates::origin`, `Teller::tell`, `told_through` and `free_counts` on top. So the cost grows with the square of the rate, and `CatchUp` gives the backlog up after 10 s.
+
+**Test.** `tests/finds/history/full_ring_stalls_verifier.py`, which is expected to fail.
