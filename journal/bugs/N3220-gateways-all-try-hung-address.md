@@ -1,6 +1,6 @@
 # N3220: With three gateways, one refused push moves a destination to its receiver's second address for good, even if that hangs.
 
-Status: open
+Status: fixed
 Class: LOSS
 
 **Found by.** A tester (a model), on the real programs of 73ce32a2.
@@ -14,4 +14,9 @@ In the control there is no 503, and the incident came in 1 s. 518afbab does not 
 A gateway gives way at its first failure, at most every 30 s. Three tries of 10 s take longer than that, so no gateway ever makes a second try.
 [N3224](N3224-gateways-all-send-too-large-batch.md) has the same cause.
 
-**Test.** `tests/bugs/clients/gateways_all_try_hung_address.py`, which is expected to fail.
+**The earlier test.** `tests/bugs/clients/gateways_all_try_hung_address.py`.
+
+**Fix.** The courier names the address to try next: the one that took incidents, or the next after one that failed, in a ring that is sorted and so owes nothing to a name server's order. That and the batch's size are in the saved progress,
+and a gateway that gives way after a failure saves them first. The index is gone.
+
+**Test.** The same script, now marked as fixed, and `Subscriptions.N2824_N3220_N3224_*`. The tester saw the script fail without the fix.

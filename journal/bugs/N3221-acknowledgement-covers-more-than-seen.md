@@ -1,6 +1,6 @@
 # N3221: An acknowledgement takes over the reach of another author's, whatever its own author saw, and the other is then named nowhere if it had no note.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 73ce32a2. It is the reverse of N2822.
@@ -12,4 +12,6 @@ The command of 518afbab has no such flag, so it was not run there.
 
 **Cause.** Only read. `add_acknowledgement` (ledger/acknowledgement.cc) gives the new one the greater of the two harms and severities, whoever wrote the last. It keeps the last only if that has a note.
 
-**Test.** `tests/bugs/clients/acknowledgement_covers_more_than_seen.py`, which is expected to fail.
+**Test.** `tests/bugs/clients/acknowledgement_covers_more_than_seen.py`.
+
+**Fix.** An acknowledgement has only its own author's reach. If another's still holds and has seen more, that stands, and the new note goes to `other_notes`. The same script is now marked as fixed.

@@ -1,6 +1,6 @@
 # N3222: A quick syslog receiver that takes over 2 s to close gets only one incident for each connection.
 
-Status: open
+Status: fixed
 Class: LATE
 
 **Found by.** A tester (a model), on the real programs of 73ce32a2. It is left of N3020.
@@ -11,4 +11,9 @@ Class: LATE
 
 **Cause.** Only read. It came with the fix of N2821. `Subscription::pace` shrinks every batch that takes over 2 s, though smaller ones are no quicker. The fix of N3020 leaves out only the delay before the first byte.
 
-**Test.** `tests/bugs/clients/slow_close_shrinks_batches.py`, which is expected to fail.
+**The earlier test.** `tests/bugs/clients/slow_close_shrinks_batches.py`.
+
+**Fix.** A batch of one, or one that is half as large as the last and not a quarter quicker, shows what any batch costs. That much is left out of a batch's time.
+Going by the quickest batch so far was rejected on paper: a slow reader's batches would have grown to 5 s, and critical incidents would wait behind them.
+
+**Test.** `Subscriptions.N3222_*`. The tester's script passed, with all 300 in 10 s, and is gone.

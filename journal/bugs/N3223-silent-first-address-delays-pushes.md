@@ -1,6 +1,6 @@
 # N3223: While a receiver's first address drops connections, every push waits 3 s for it, and most take over 5 s.
 
-Status: open
+Status: fixed
 Class: LATE
 
 **Found by.** A tester (a model), on the real programs of 73ce32a2. It is left of N2824, and 518afbab has it too.
@@ -10,4 +10,7 @@ Of 20 incidents, 13 took from 5.1 to 6.7 s, the last as long as the first (2 of 
 
 **Cause.** Only read. `first_address_` moves only after a try that delivers nothing. `Errand::connect` goes on to the second address within the try, and does not say so.
 
-**Test.** `tests/bugs/clients/silent_first_address_delays_pushes.py`, which is expected to fail.
+**Test.** `tests/bugs/clients/silent_first_address_delays_pushes.py`.
+
+**Fix.** That of [N3220](N3220-gateways-all-try-hung-address.md): pushes stay with the address that took the last. Only the first took over 3 s.
+The script is marked as fixed. It now counts the SYNs that the first address drops, and not seconds, since no test may check speed.

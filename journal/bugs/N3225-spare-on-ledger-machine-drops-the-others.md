@@ -1,6 +1,6 @@
 # N3225: A spare that is listed on one ledger machine under a name of its own takes all implied spares out of new bundles.
 
-Status: open
+Status: fixed
 Class: CAUTIOUS
 
 **Found by.** A tester (a model), on the real programs of 73ce32a2. It is left of N3021, and 518afbab has it too.
@@ -10,4 +10,6 @@ In the control it is on a machine of its own, and they stay. operations.md: "The
 
 **Cause.** Only read. `imply_spares` passes over a name that is taken, but not a port. One clash fails the check, and it then drops every implied spare.
 
-**Test.** `tests/bugs/operator/spare_on_ledger_machine_drops_the_others.py`, which is expected to fail.
+**Test.** `tests/bugs/operator/spare_on_ledger_machine_drops_the_others.py`.
+
+**Fix.** Each implied spare is checked by itself. The same script is now marked as fixed.

@@ -1,6 +1,6 @@
 # N3226: `acknowledge` says "acknowledged" and exits 0, though the incident has outgrown what its user saw and is not acknowledged.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 73ce32a2. It came with the flags of N2962, which 518afbab lacks.
@@ -12,4 +12,6 @@ The example in tenants.md is such a case: it gives `--seen-severity minor` for 1
 
 **Cause.** Only read. cli/tenant/acknowledge.cc looks only at the status, and not for `acknowledged` in the answer.
 
-**Test.** `tests/bugs/clients/acknowledge_claims_what_does_not_hold.py`, which is expected to fail.
+**Test.** `tests/bugs/clients/acknowledge_claims_what_does_not_hold.py`.
+
+**Fix.** It says so, and exits 1. The example is mended. The same script is now marked as fixed.

@@ -1,6 +1,6 @@
 # N3227: If its name server rotates a receiver's two addresses, a lone gateway tries only the one that hangs, for ever.
 
-Status: open
+Status: fixed
 Class: LOSS
 
 **Found by.** A tester (a model), on the real programs of 73ce32a2.
@@ -13,4 +13,6 @@ In the control the order stays, and it came in 12 s. 518afbab does not have it: 
 **Cause.** Only read. It came with the fix of N2824. `first_address_` is an index into the latest answer. Each failed try adds one to it and asks the name server again, and the two steps cancel.
 [N3220](N3220-gateways-all-try-hung-address.md) and [N3223](N3223-silent-first-address-delays-pushes.md) are of that index too.
 
-**Test.** `tests/bugs/clients/rotating_names_undo_next_address.py`, which is expected to fail.
+**Test.** `tests/bugs/clients/rotating_names_undo_next_address.py`.
+
+**Fix.** That of [N3220](N3220-gateways-all-try-hung-address.md). The same script is now marked as fixed.

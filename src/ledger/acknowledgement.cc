@@ -50,16 +50,21 @@ Status add_acknowledgement(const pb::Acknowledge& asked, pb::Incident& incident)
   const Acknowledgement& given = asked.acknowledgement();
   const Acknowledgement& last =
       given.of_provider() ? incident.provider_acknowledgement() : incident.acknowledgement();
-  const auto stays = [&](const Acknowledgement& old) {
-    return !old.note().empty() && (!asked.has_replaces() || old.time() / kMicrosecond != asked.replaces() ||
-                                   old.of_provider() != given.of_provider());
+  const auto is_replaced = [&](const Acknowledgement& old) {
+    return asked.has_replaces() && old.time() / kMicrosecond == asked.replaces() &&
+           old.of_provider() == given.of_provider();
   };
+  const auto stays = [&](const Acknowledgement& old) { return !old.note().empty() && !is_replaced(old); };
 
   std::vector<Acknowledgement> earlier;
   std::ranges::copy_if(incident.earlier_notes(), std::back_inserter(earlier), stays);
   const bool only_confirms = stays(last) && covers(last, incident) && given.by() == last.by() &&
                              (given.note().empty() || given.note() == last.note());
-  if (stays(last) && !only_confirms) earlier.push_back(last);
+  // Each covers only what its author saw, so another's that saw more stands.
+  const bool yields = given.by() != last.by() && !is_replaced(last) && covers(last, incident) &&
+                      (given.harm() < last.harm() || given.severity() < last.severity());
+  if (const Acknowledgement& aside = yields ? given : last; stays(aside) && !only_confirms)
+    earlier.push_back(aside);
   if (std::ranges::count(earlier, given.of_provider(), &Acknowledgement::of_provider) > kMaxEarlierNotes) {
     const auto own = std::ranges::find(earlier, given.by(), &Acknowledgement::by);
     if (own == earlier.end())
@@ -67,9 +72,11 @@ Status add_acknowledgement(const pb::Acknowledge& asked, pb::Incident& incident)
     earlier.erase(own);
   }
 
-  Acknowledgement next = only_confirms ? last : given;
-  next.set_severity(std::max(last.severity(), given.severity()));
-  next.set_harm(std::max(last.harm(), given.harm()));
+  Acknowledgement next = only_confirms || yields ? last : given;
+  if (given.by() == last.by()) {
+    next.set_severity(std::max(last.severity(), given.severity()));
+    next.set_harm(std::max(last.harm(), given.harm()));
+  }
   *(given.of_provider() ? incident.mutable_provider_acknowledgement() : incident.mutable_acknowledgement()) =
       next;
   incident.mutable_earlier_notes()->Assign(earlier.begin(), earlier.end());

@@ -14,6 +14,7 @@
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
+#include <set>
 
 #include "base/version.h"
 #include "net/names.h"
@@ -93,6 +94,10 @@ class Errand : public std::enable_shared_from_this<Errand> {
     }
     if (timed_out_ && !receipt_.error.empty()) receipt_.error = "it did not answer in time";
     if (batch_.stop.stop_requested()) receipt_.error.clear();
+    if (receipt_.delivered == 0 && !receipt_.error.empty() && !ring_.empty()) {
+      const auto next = ring_.upper_bound(receipt_.next_address);
+      receipt_.next_address = next == ring_.end() ? *ring_.begin() : *next;
+    }
     co_return receipt_;
   }
 
@@ -117,13 +122,19 @@ class Errand : public std::enable_shared_from_this<Errand> {
       return !parsed || !batch_.allowance.admits(batch_.receiver.address, *parsed);
     });
     if (addresses.empty()) throw std::runtime_error("the operator allows none of its addresses");
-    std::ranges::rotate(addresses,
-                        addresses.begin() + static_cast<ptrdiff_t>(batch_.first_address % addresses.size()));
+    // A name server may give them in any order.
+    for (const asio::ip::address& address : addresses) ring_.insert(address.to_string());
+    if (!batch_.first_address.empty()) {
+      std::ranges::sort(addresses, {}, [&](const asio::ip::address& address) {
+        return std::pair(address.to_string() < batch_.first_address, address.to_string());
+      });
+    }
     addresses.resize(std::min(addresses.size(), kMaxAddresses));
     boost::system::error_code error;
     for (const asio::ip::address& address : addresses) {
       if (batch_.stop.stop_requested()) throw std::runtime_error("it was called off");
       const tcp::endpoint endpoint(address, batch_.receiver.address.port);
+      receipt_.next_address = address.to_string();
       wire().close();
       limit_step(kConnectLimit);
       co_await wire().async_connect(endpoint, asio::redirect_error(use_awaitable, error));
@@ -252,6 +263,7 @@ class Errand : public std::enable_shared_from_this<Errand> {
   const std::shared_ptr<asio::ssl::context> tls_;
   asio::ssl::stream<tcp::socket> stream_;
   asio::steady_timer deadline_{stream_.get_executor()};
+  std::set<std::string> ring_;  // The receiver's addresses.
   bool timed_out_ = false;
   bool asked_for_certificate_ = false;
   std::optional<int> alert_;               // The last that the receiver sent.

@@ -116,7 +116,10 @@ void Pusher::take_share() {
       serve(leases_.try_emplace(destination.id(), fresh).first->second, tenant, destination);
     }
   }
-  for (const auto& [id, ended] : former) collect_progress(ended);
+  for (const auto& [id, ended] : former) {
+    if (ended.subscription != nullptr && ended.subscription->failures() > 0) ended.subscription->owe_report();
+    collect_progress(ended);
+  }
 }
 
 void Pusher::serve(Lease& lease, const pb::TenantRecord& tenant, const pb::Destination& destination) {

@@ -10,6 +10,7 @@ constexpr Nanos kLongestInOrder = 2 * kSecond;
 constexpr Nanos kTimeToSave =
     5 * kSecond;  // From a block's first packet to its verdict, unless the chain is behind.
 constexpr Nanos kTimeForABatch = kSecond;
+constexpr ptrdiff_t kLargestBatch = 100;
 constexpr int kMostPausesToRetry = 3;
 constexpr int kMostToldSaved = 256;          // Over two pages.
 constexpr const char* kEveryIncident = "*";  // As the id in a saved Told.
@@ -45,6 +46,7 @@ Subscription::Subscription(const World& world, std::string tenant, pb::Destinati
     told_[told.id()] = {told.as(), world_.runtime.now() - age};
   }
   progress.clear_told();
+  if (progress.most_at_once() == 0) progress.set_most_at_once(kLargestBatch);
   progress.set_author(world_.runtime.random());
 }
 
@@ -106,14 +108,14 @@ void Subscription::send(News news) {
   if (!receiver || !allowance || !allowance->admits(receiver->address))
     return take(news, {0, "the operator no longer allows this receiver"});
   delivery_ = {};
-  const auto count = std::min(std::ssize(news.incidents), most_at_once_);
+  const auto count = std::min<ptrdiff_t>(std::ssize(news.incidents), destination_.progress().most_at_once());
   Batch batch{std::move(*receiver),
               std::move(*allowance),
               destination_.ca(),
               destination_.secret(),
               std::vector(news.incidents.begin(), news.incidents.begin() + count),
               delivery_.get_token(),
-              first_address_};
+              destination_.progress().first_address()};
   for (Json& incident : batch.incidents) incident.erase(kLapsed);
   world_.deliver(std::move(batch), [this, alive = weak_from_this(), news, count,
                                     began = world_.runtime.now()](Receipt receipt) {
@@ -124,13 +126,23 @@ void Subscription::send(News news) {
   });
 }
 
-// Syslog takes all of a batch or none, so the batch must suit the receiver's speed.
+// Syslog takes all of a batch or none, so the batch must suit the receiver's speed. Time that a smaller one
+// would not save is left out.
 void Subscription::pace(ptrdiff_t sent, Nanos began, const Receipt& receipt) {
-  const Nanos took = std::max(world_.runtime.now() - began - receipt.connecting, kMillisecond);
-  const ptrdiff_t fitting = std::max<ptrdiff_t>(sent * kTimeForABatch / took, 1);
-  most_at_once_ = took > 2 * kTimeForABatch ? fitting : std::max(most_at_once_, 2 * sent);
-  if (receipt.delivered > 0) busy_from_ = std::min(busy_from_, began);
-  if (receipt.delivered == 0 && !receipt.error.empty()) ++first_address_;
+  const Nanos took = world_.runtime.now() - began - receipt.connecting;
+  if (receipt.delivered > 0) {
+    const bool is_no_quicker = sent == 1 || (2 * sent <= last_sent_ && 4 * took > 3 * last_took_);
+    overhead_ = is_no_quicker ? took : std::min(overhead_, took);
+    std::tie(last_sent_, last_took_) = std::pair(sent, took);
+    busy_from_ = std::min(busy_from_, began);
+  }
+  const Nanos by_size = receipt.delivered > 0 ? took - overhead_ : took;
+  pb::PushProgress& progress = *destination_.mutable_progress();
+  const ptrdiff_t before = progress.most_at_once();
+  const ptrdiff_t fitting =
+      by_size > 2 * kTimeForABatch ? sent * kTimeForABatch / by_size : std::max(before, 2 * sent);
+  progress.set_most_at_once(std::clamp<ptrdiff_t>(fitting, 1, kLargestBatch));
+  if (!receipt.next_address.empty()) progress.set_first_address(receipt.next_address);
 }
 
 void Subscription::take(const News& news, const Receipt& receipt) {

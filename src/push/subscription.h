@@ -50,6 +50,9 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   // Its progress, if that has news since the last call.
   std::optional<pb::PushReport::Entry> report();
 
+  // A failure that is like the last is no news, but the next gateway needs what it has taught.
+  void owe_report() { unsaved_ = true; }
+
   int failures() const { return failures_; }
 
   // False once another's progress has been saved in its place.
@@ -78,8 +81,9 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   Nanos all_told_at_ = 0;             // and when the last did that left nothing to send.
   std::optional<std::string> ahead_;
   Nanos busy_from_ = kForever;  // Since when the receiver has been taking a backlog.
-  ptrdiff_t most_at_once_ = 100;
-  size_t first_address_ = destination_.progress().error().empty() ? 0 : 1;
+  ptrdiff_t last_sent_ = 0;     // The last batch's size,
+  Nanos last_took_ = 0;         // and its time.
+  Nanos overhead_ = 0;          // What a batch of any size takes, once a slow one has shown that.
   bool looks_ahead_ = false;
   std::stop_source delivery_;
   int failures_ = 0;  // In a row.

@@ -118,8 +118,9 @@ void imply_spares(Settings& settings, int first_port) {
     spare.server = ledger.server;
     spare.zone = ledger.zone;
     spare.implied = true;
+    if (!with_spares.check()) with_spares.nodes.pop_back();
   }
-  if (with_spares.check()) settings = std::move(with_spares);
+  settings = std::move(with_spares);
 }
 
 }  // namespace

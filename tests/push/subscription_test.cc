@@ -53,7 +53,7 @@ class Subscriptions : public testing::Test {
     if (before_delivery) before_delivery(batch);
     const size_t taken = std::min(batch.incidents.size(), takes);
     for (size_t i = 0; i < taken; ++i) received.push_back(batch.incidents[i]["id"]);
-    parts.runtime.after(delay, [=, this] { done({taken, cause}); });
+    parts.runtime.after(delay, [=, this] { done({taken, cause, 0, next_address}); });
   }
 
   sim::World world{1};
@@ -66,6 +66,7 @@ class Subscriptions : public testing::Test {
   size_t takes = SIZE_MAX;        // Of each batch.
   std::string cause = "refused";  // Of not taking all.
   Nanos delay = kMillisecond;
+  std::string next_address;
   std::stop_token last_stop;
   std::function<void(const Batch&)> before_delivery;
 };
@@ -284,13 +285,36 @@ TEST_F(Subscriptions, N2820_LookAheadForAReceiverThatLimitsItsRateOrTakesWholePa
   }
 }
 
-TEST_F(Subscriptions, N2824_GoOnToTheNextAddressAndStayThere) {
-  before_delivery = [&](const Batch& batch) { takes = batch.first_address % 2; };
-  raise("a");
-  raise("b");
+TEST_F(Subscriptions, N2824_N3220_N3224_LeaveAnHeirTheAddressAndTheSizeToTry) {
+  for (int n = 0; n < 120; ++n) raise(std::to_string(n));
+  takes = 0;
+  delay = 10 * kSecond;
+  next_address = "192.0.2.2";
   subscribe();
-  world.run_for(5 * kSecond);
-  EXPECT_THAT(received, ElementsAre("a", "b"));
+  world.run_for(10'500 * kMillisecond);
+  pb::Destination saved;
+  *saved.mutable_progress() = progress();
+  std::vector<std::pair<std::string, size_t>> tries;
+  before_delivery = [&](const Batch& batch) {
+    tries.emplace_back(batch.first_address, batch.incidents.size());
+  };
+  subscribe(saved);
+  world.run_for(kSecond);
+  EXPECT_THAT(tries, ElementsAre(testing::Pair("192.0.2.2", 10)));
+}
+
+TEST_F(Subscriptions, N3222_KeepBatchesLargeIfSmallOnesAreNoQuicker) {
+  delay = 2500 * kMillisecond;
+  for (const int before : {0, 1}) {
+    feed.clear();
+    received.clear();
+    subscribe();
+    for (int n = 0; n < before; ++n) raise("lone");
+    world.run_for(5 * kSecond);
+    for (int n = 0; n < 300; ++n) raise(std::to_string(n));
+    world.run_for(12 * kSecond);
+    EXPECT_EQ(received.size(), 300 + before);
+  }
 }
 
 }  // namespace

@@ -25,7 +25,11 @@ Result<int> acknowledge(const Options& options) {
   if (options.seen_packets) body["seen_packets"] = *options.seen_packets;
   for (size_t tries = (*client)->servers();; --tries) {
     const auto response = (*client)->request("PUT", target, body.dump());
-    if (response && response->status == 200) break;
+    if (response && response->status == 200) {
+      if (nlohmann::json::parse(response->body, nullptr, false).contains("acknowledged")) break;
+      fmt::print(stderr, "incident {} has grown since you saw it, so it is not acknowledged\n", options.id);
+      return 1;
+    }
     const Error error = response ? refusal_of(*response) : response.error();
     if (error.code != Code::kUnavailable || tries == 0) return error;
   }

@@ -3,7 +3,7 @@
 With `--control` it says `--seen-packets 100`.
 """
 
-# Open: N3226
+# Fixed: N3226
 
 from harness import CONTROL, MODIFY, get, main, packet, send, wait_for
 

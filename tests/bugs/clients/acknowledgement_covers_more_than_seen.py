@@ -3,7 +3,7 @@
 With `--control` Bob acknowledges nothing.
 """
 
-# Open: N3221
+# Fixed: N3221
 
 import json
 

@@ -3,8 +3,7 @@
 There are three gateways. With `--control` there are two.
 """
 
-# Open: N3224
-# Shows: by timing
+# Fixed: N3224
 
 import time
 

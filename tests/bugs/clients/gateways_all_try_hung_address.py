@@ -3,8 +3,7 @@
 There are three gateways. With `--control` the first server answers no 503.
 """
 
-# Open: N3220
-# Shows: by timing
+# Fixed: N3220
 
 import pathlib
 import socket

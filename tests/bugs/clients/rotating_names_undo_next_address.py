@@ -3,8 +3,7 @@
 There is one gateway. With `--control` the name server keeps their order.
 """
 
-# Open: N3227
-# Shows: by timing
+# Fixed: N3227
 
 import os
 import pathlib

@@ -1,18 +1,21 @@
-"""A webhook's name has two addresses, and the first drops new connections. A chain is added every 1.3 s.
+"""A webhook's name has two addresses, and the first drops new connections. Only the first push should try it.
 
 With `--control` the first refuses them.
 """
 
-# Open: N3223
-# Shows: by timing
+# Fixed: N3223
 
 import pathlib
 import socket
 import subprocess
-import time
 
 from harness import CONTROL, main, wait_for
 from receivers import PORT, Webhook
+
+
+def dropped_syns():
+    names, values = (line.split() for line in pathlib.Path("/proc/net/netstat").read_text().splitlines()[:2])
+    return int(values[names.index("ListenDrops")])
 
 
 def body(cluster):
@@ -25,15 +28,12 @@ def body(cluster):
         if CONTROL:
             silent.close()
         token = cluster.add_tenant("a")
-        receiver, added = Webhook(cluster, "a", token, 1000, "hooks.test"), {}
-        time.sleep(3)
-        for n in range(20):
+        receiver, drops = Webhook(cluster, "a", token, 1000, "hooks.test"), []
+        for n in range(4):
             cluster.add_chain("a", f"c{n}", 1000 + n)
-            added[f"c{n}"] = time.time()
-            time.sleep(1.3)
-        wait_for(lambda: len(receiver.got) >= 20, 30, "all incidents")
-    delays = [round(at - added[incident["chain"]], 1) for at, incident in receiver.got]
-    return sum(delay > 5 for delay in delays[6:]) >= 3, f"seconds from being saved to being pushed: {delays}"
+            wait_for(lambda: len(receiver.got) > n, 60, "its incident")
+            drops.append(dropped_syns())
+    return drops[0] < drops[1] < drops[2] < drops[3], f"SYNs dropped after each push: {drops}"
 
 
 main(body)

@@ -3,7 +3,7 @@
 With `--control` it is on a machine of its own.
 """
 
-# Open: N3225
+# Fixed: N3225
 
 import pathlib
 import subprocess
