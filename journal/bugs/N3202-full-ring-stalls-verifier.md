@@ -9,6 +9,7 @@ Class: CLEAN
 None of 20 drops on `tagger>fw` from 25 to 29 s got a finding (2 runs of 2). They read `tap_blind` at every tap. If the witness was cut off instead, which leaves the same backlog, all were told (1 run). 518afbab has it too (1 run).
 At 30,000 packets/s the verifier logged `cannot catch up`, and drops on that link were untold from 11 s until 10 s after the pause (3 runs of 3). A pause of 30 s at 10,000 packets/s did the same (1 run).
 Other work shared the cores, but in the run that we watched the verifier's side threads had a whole core between them. It worked off 30 s of backlog at 50,000 packets/s with no gap (2 runs).
+At the typical server's 4,200 packets/s a pause of 54 s ended in a skip too (2 runs of 2, among four clusters), which hid drops on that link in one.
 A paused tagger, and a killed witness or exit, also ended in a skip with five such clusters on five cores (1 run each). With two clusters the killed witness did not (1 run).
 [N2964](N2964-starved-chain-skips-a-pause-as-blind.md) may be this bug. It needs no starved server, and it hides deeds.
 

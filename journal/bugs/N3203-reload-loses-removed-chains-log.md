@@ -1,0 +1,13 @@
+# N3203: A witness's reload loses the unread log of a chain that is being removed, so tampering in its backlog gets no finding.
+
+Status: open
+Class: CLEAN
+
+**Found by.** A tester (a model), on the real programs of 73ce32a2.
+
+**How it showed.** By install.md a reloaded witness hands its logs to its next process, and none of its three exceptions applies. The tagger was cut off from 1 to 21 s, the chain was removed at 9 s, and a witness was reloaded at 17 s.
+None of 20 packets that its function dropped from 3 to 7 s got a finding (2 runs of 2). They read `tap_blind`. Without the removal all were told (1 run). 518afbab has it too (1 run).
+
+**Cause.** Only read. `Tap::save_logs` passes over a chain that is `removed`, though its verifier has yet to read it.
+
+**Test.** `tests/finds/history/reload_loses_removed_chains_log.py`, which is expected to fail.
