@@ -6,7 +6,7 @@ Class: SECURITY
 **Found by.** A tester (a model), on the real programs of 73ce32a2.
 
 **How it showed.** One follower's `fsync` hangs, and group 0 logs 5 MiB more: here a file of 10,000 tenants, applied eight times. `server expel` exits 1, and names 8 of 16 witnesses.
-125 s later all 8 still let a pull with the expelled certificate through their gate. The others close the connection. With no hang all 16 do, at once (1 run). 518afbab, which has no lease, has it too.
+125 s later all 8 still let a pull with the expelled certificate through their gate, as did 5 of 5 in a second run. The others close the connection. With no hang all 16 do, at once (1 run). 518afbab, which has no lease, has it too.
 
 In another run two disks hung. Five of 12 witnesses had not heard after 137 s, nor of their new chains, so the cluster was `STUCK`. `status` showed them as up.
 

@@ -5,7 +5,7 @@ Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 73ce32a2.
 
-**How it showed.** A server is taken out of the settings, the authority is replaced, and the server is listed again. `init --bundles` exits 0. The node stays down, and its log gives no reason (1 run).
+**How it showed.** A server is taken out of the settings, the authority is replaced, and the server is listed again. `init --bundles` exits 0. The node stays down, and its log gives no reason (2 runs of 2).
 In another run `openssl verify` refused the bundle's certificate against the bundle's own `ca.crt`. If the server stays listed, it joins. 518afbab has it too.
 
 **Promise.** [The runbook](../../docs/runbooks.md#add-or-replace-a-machine): with a new bundle, "It joins by itself."

@@ -7,6 +7,7 @@ Class: WRONG
 
 **How it showed.** A cluster of 27175e74 has a retention time, and a chain that has been idle for long enough to close its window. Its backup is restored, and the time is set again.
 Once the backup's verdicts have expired, `verdicts?flow=` for one of their flows answers 503, "the ledger's store has a missing or malformed window" (3 runs of 3). Six other kinds of read were right, and no node stopped.
+A cluster of 518afbab that was upgraded in place, with its taps left running, and then backed up and restored, did the same (1 run).
 With this release's own backup the read works (1 run). It is a regression: 518afbab answered it (1 run).
 
 **Promise.** [Operations](../../docs/reference/operations.md#retention): "A read that reaches erased data says so." The changelog: backups of 0.5.0 "open as they are".
