@@ -19,3 +19,5 @@ If there were over 1,024, or the key has changed too, every extra packet of the 
 **Cost.** Up to 9 KB in that checkpoint.
 
 **Test.** `Changes.H105_*`, and `ANewCore.H105_*`, which failed without the second fix.
+
+**Review of the tests,** by a second model. The new test is stricter than the one that was expected to fail. It adds a restart of the verifier, and a true injection that must still be counted.

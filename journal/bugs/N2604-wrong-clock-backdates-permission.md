@@ -21,3 +21,5 @@ The verifier holds the wall clocks' date to those bounds, and needs no tap to ag
 **Cost.** About 15 bytes in a sync for each change that a verifier has yet to pass.
 
 **Test.** `Earlier.N2604_*` and `AnUndatedChange.N2604_GoesBy*` failed without the second fix. The tester's script passed on the real programs, with killed and with paused verifiers (1 run each).
+
+**Review of the tests,** by a second model. The older test asserts the same. Two new ones stand for the deleted script: one for the replica's date under a stepped clock, and one for the verdicts.

@@ -17,3 +17,5 @@ And a function whose held packets lack new names is now excused for 33 s from th
 **Cost.** None that we measured.
 
 **Test.** `AChange.N2807_*` failed without the first part. The second has no test of its own. The tester's script passed on the real programs (1 run).
+
+**Review of the tests,** by a second model. The new test has the deleted script's two keys and its cut of 13 s, and demands a finding for every deed.

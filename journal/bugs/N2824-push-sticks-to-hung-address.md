@@ -16,3 +16,5 @@ In the control the first refuses connections, and the second gets the incident.
 **Fix.** After a try that delivers nothing, the next begins at the next address, and stays there while that works.
 
 **Test.** `Subscriptions.N2824_*`, and the same script, now marked as fixed.
+
+**Review of the tests,** by a second model. The choice of address has moved to the courier, so the old unit test had nothing left to test. Its script is unchanged, and those of N3220 and N3223 check that pushes go on to the next address and stay there.

@@ -1,6 +1,6 @@
-# N2840: Once an edge server's taps are removed or moved, its verifier is given other servers' chains and keys.
+# N2840: If an edge server's taps were removed under an earlier release, its verifier is still given other servers' chains and keys.
 
-Status: fixed
+Status: open
 
 Class: SECURITY
 
@@ -30,3 +30,6 @@ It was found as: "Once an edge server's taps are removed or moved, its verifier 
 Marking every verifier with no taps would take all real spares away. So the changelog has a step: remove such a verifier too.
 
 **Test.** `Upgrade.N2840_*`, which we saw fail without the fix.
+
+**Reopened** by a second model, from reading. Moved taps are mended, and the test asserts what it was expected to fail. Removed taps are left, which is the tester's first case, and a line in the changelog is no fix.
+It is no limit either, since the cluster knows that some tap was removed. It could then give no chain to a verifier that has no taps and is on no ledger's machine, and name it in `status`, until the operator says that it is a spare. No test shows what is left.

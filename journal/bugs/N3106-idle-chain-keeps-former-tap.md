@@ -14,3 +14,5 @@ The new run began from a checkpoint in memory that was past the change, so it ha
 **Fix.** A run owes a checkpoint whenever the saved one still needs earlier settings.
 
 **Test.** `IdleChain.N3106_*`, in the simulator. Without the fix it failed at all 20 phases.
+
+**Review of the tests,** by a second model. The new test is as strict as the deleted script: it allows 20 s where that allowed 30, at 20 phases.

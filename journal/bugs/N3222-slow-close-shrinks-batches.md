@@ -17,3 +17,5 @@ Class: LATE
 Going by the quickest batch so far was rejected on paper: a slow reader's batches would have grown to 5 s, and critical incidents would wait behind them.
 
 **Test.** `Subscriptions.N3222_*`. The tester's script passed, with all 300 in 10 s, and is gone.
+
+**Review of the tests,** by a second model. The new test has the script's 300 incidents and 2.5 s, and allows 12 s where that allowed 45. By reading, it fails without the fix.

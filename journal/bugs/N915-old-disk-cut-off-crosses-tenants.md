@@ -1,6 +1,6 @@
-# N915: A tap with an old disk can cross tenants on a VNI that an earlier release gave to a second tenant.
+# N915: A tap with an old disk can still cross tenants on a VNI that a release before 0.5.0 gave to a second tenant, and the upgrade does not name it if the history that shows this is gone.
 
-Status: fixed
+Status: open
 Class: SECURITY
 
 **Found by.** A tester (a model) foresaw it, and a developer (a model) ran it.
@@ -41,3 +41,7 @@ Our first try named all inline chains whenever another tenant had freed a chain 
 The cluster has no trace of a change of VNI that has left its chain's last 64 changes.
 
 **Test.** `Upgrade.N915_*`. We saw the first forms of the two new ones fail without the fix. They replace the one that was expected to fail, whose freed record had no tenant, as none really does.
+
+**Reopened** by a second model, from reading. The replaced test was wrong, since a freed chain's tenant has `last_freed`, and the two new ones are as strict. But three cases are left, in each of which `status` is healthy.
+A change of VNI may have left its chain's 64 changes, or have gone with a freed record after a chain of 0.5.0 took the former VNI. And an old chain with 64 changes under 0.5.0 has an author in its first, so it passes for new.
+The first try mended these, and a cost in successors is no reason to drop it. It could be kept to clusters that ran a release before 0.5.0. No test shows what is left.

@@ -40,3 +40,5 @@ None has a harmed block vouched for, or a finding on an untouched connection. On
 - 74200001486: an injection gets no finding of its own, at the end of pauses of the tagger and a witness of 8 and 13 s. It fails on 518afbab too.
 
 **Test.** `Simulations.Open_U13_*`.
+
+**Review of the audit,** by a second model. It is stricter: without a NAT, a harmed lookalike now excuses doubt only in its own connection. No pinned seed was removed.
