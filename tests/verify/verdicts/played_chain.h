@@ -96,6 +96,12 @@ class PlayedChain {
     verifier->after(soon(), [this] { verifier->program<SimVerifier>()->assign(record_); });
   }
 
+  // A tap that was deaf hears.
+  void catch_up(size_t place) {
+    deaf.reset();
+    tap(place).after(0, [=, this] { tap(place).program<SimTap>()->set_chain(chain_); });
+  }
+
   // The firewall gets one more permission with the next key.
   void allow(const std::string& permission) { chain_.mutable_functions(0)->add_allow(permission); }
   void set_may_drop(bool may) { chain_.mutable_functions(0)->set_may_drop(may); }
