@@ -38,6 +38,9 @@ struct Rules {
   // With `may_drop`: the times, first to last, in which it did not have that. It owes what entered then.
   std::vector<std::pair<Nanos, Nanos>> without_drops;
 
+  // What entered while it had `may_drop` may come out until then, though that is withdrawn.
+  Nanos holds_until = kLongAgo;
+
   bool owes(Nanos first_entry, Nanos last_entry) const {
     return !may_drop || std::ranges::any_of(without_drops, [=](const auto& time) {
       return time.first <= first_entry && last_entry < time.second;
@@ -52,6 +55,7 @@ struct Rules {
     recuts = other.recuts;
     keeps_addresses = other.keeps_addresses;
     without_drops = other.without_drops;
+    holds_until = other.holds_until;
   }
 
   bool may_make() const { return may_send || may_answer || rewrites; }

@@ -96,8 +96,13 @@ void Core::expect_rename(NextName next_name) { state_->next_name = std::move(nex
 bool Core::idle() const { return state_->idle(); }
 size_t Core::bytes() const { return state_->bytes(); }
 size_t Core::told_bytes() const { return state_->told_bytes(); }
-std::vector<uint64_t> Core::lost() const { return state_->lost(); }
-void Core::add_lost(std::span<const uint64_t> names) { state_->add_lost(names); }
+void Core::end_path(Nanos time) { state_->path_ends = time; }
+Late Core::lost() const { return state_->lost(); }
+void Core::add_lost(const Late& late) { state_->add_lost(late); }
+Late Core::held(std::span<const int> hops, bool with_unlogged) const {
+  return state_->held(hops, with_unlogged);
+}
+void Core::add_held(int hop, const Late& late, Cause cause) { state_->add_held(hop, late, cause); }
 void Core::forget_told() { state_->forget_told(); }
 void Core::rename(const std::function<void(Names&)>& rename) { state_->rename(rename); }
 

@@ -9,6 +9,7 @@
 #include "base/result.h"
 #include "decide/chain.h"
 #include "decide/input.h"
+#include "decide/late.h"
 #include "decide/output.h"
 
 namespace cw::decide {
@@ -36,7 +37,7 @@ class Core {
   void leave(Source source, Nanos until);
 
   // From now on the function of this hop has these rules' permissions, also for what it still holds, but for
-  // Rules::without_drops.
+  // Rules::without_drops. What it blocked while it might may still come out.
   void set_rules(int hop, const Rules& rules);
 
   // Appends to a source's log. Bounds never fall along a log, nor back to what was reached: one that would is
@@ -83,10 +84,15 @@ class Core {
   size_t told_bytes() const;
   void forget_told();
 
-  // The names of the packets that were proven missing, and may yet turn up. The core of the next path takes
-  // them, so that none is counted again at any of its hops.
-  std::vector<uint64_t> lost() const;
-  void add_lost(std::span<const uint64_t> names);
+  // The gaps from then on last to the end, and only stand for a change of path. They hide no packet's name.
+  void end_path(Nanos time);
+  // The packets that were proven missing, and may yet turn up. The core of the next path takes them, so that
+  // none is counted again at any of its hops.
+  Late lost() const;
+  void add_lost(const Late& late);
+  // The same of those that the function of these hops may hold under `may_drop`.
+  Late held(std::span<const int> hops, bool with_unlogged) const;
+  void add_held(int hop, const Late& late, Cause cause);
 
   // All that has been taken in, with times relative to now(). It names no other sighting. A core that loads
   // it, and is given each source's sightings from taken() on and the gaps past now(), puts out what this one

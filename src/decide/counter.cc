@@ -65,8 +65,7 @@ void Counter::add_entry_gap(const Gap& gap, Tick& tick) {
 }
 
 void Counter::forget(const Gap& gap) {
-  extend(forgot_all_until_, gap.to + kStallLimit + kLateLimit);
-  extend(forgot_until_, forgot_all_until_);
+  forget_until(gap.to + kBlockedKept, true);
   forgot_cause_ = gap.cause;
 }
 
@@ -181,7 +180,7 @@ Counter::Excuse Counter::shadow_over(const Sighting& exit, uint8_t instance, con
 
 bool Counter::knows(uint64_t name, const Sighting& exit) const {
   return holds(key_of(name, exit.envelope, exit.ttl)) || recall_.has(name) || owed_.has(name) ||
-         lost_.has(name) || forgotten_.may_have(name, exit.lo);
+         held_.has(name) || lost_.has(name) || forgotten_.may_have(name, exit.lo);
 }
 
 // The name under which it entered.
@@ -189,7 +188,7 @@ uint64_t Counter::entered_as(const Sighting& exit) const {
   const uint64_t name = exit.was != 0 ? exit.was : name_of(exit);
   if (exit.alias == 0) return name;
   const auto is_known = [&](uint64_t each) {
-    return holds(key_of(each, exit.envelope, exit.ttl)) || recall_.has(each);
+    return holds(key_of(each, exit.envelope, exit.ttl)) || recall_.has(each) || held_.has(each);
   };
   return !is_known(name) && is_known(exit.alias) ? exit.alias : name;
 }
@@ -247,6 +246,9 @@ void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
     copies->steep |= exit.ttl + kMostRouters < copies->least_ttl;
   }
   if (exit.role == Sighting::kPiece && !harmed) return;
+  if (!harmed && !was_recalled && (copies == nullptr || copies->left >= copies->entered) &&
+      try_to_let_go(name, exit, id, shadow.holds, tick))
+    return;
 
   const bool is_paid = !harmed && pay(copies, name, exit, id, tick.now);
   if (copies != nullptr) {
@@ -404,25 +406,25 @@ void Counter::add_stranger(const Sighting& exit, Id id, const Copies* copies, bo
   stranger.excused =
       shadow.holds && (shadow.unbounded || is_further_part(exit.connection, exit.hi, tick.now));
   stranger.cause = shadow.cause;
-  stranger.may_be_late = exit.lo <= forgot_all_until_ && !(harmed && rules_.may_drop);
+  stranger.may_be_late = exit.lo <= forgot_all_until_ && !(harmed && may_hold(exit.lo));
   if (!stranger.excused) excuse_as_old(stranger, exit, shadow.by_twin, tick);
   last_stranger_ = exit.hi;
   tick.strangers.push_back(stranger);
 }
 
-// Only a function that may drop can let a forgotten packet go honestly. One that is the harmed form of a
-// packet that it holds is not that.
+// Only a function that has had `may_drop` can let a forgotten packet go honestly. One that is the harmed form
+// of a packet that it holds is not that.
 void Counter::excuse_as_old(Stranger& stranger, const Sighting& exit, bool by_twin, Tick& tick) {
   const auto excuse = [&](Cause cause) {
     stranger.excused = true;
-    stranger.forgot = rules_.may_drop;
+    stranger.forgot = may_hold(exit.lo);
     stranger.cause = cause;
   };
   const uint64_t name = name_of(stranger.names);
   if (by_twin) return excuse(kByTwin);
   if (forgotten_.may_have(name, exit.lo) || (exit.alias != 0 && forgotten_.may_have(exit.alias, exit.lo)))
     return excuse(kOverCap);
-  if (!rules_.may_drop || stranger.harmed || exit.lo > forgot_until_) return;
+  if (!may_hold(exit.lo) || stranger.harmed || exit.lo > forgot_until_) return;
   if (exit.lo <= forgot_all_until_ || recall_.has(name)) return excuse(forgot_cause_);
 
   // It must have passed both taps above unlogged. Once their counts are spent, it may be any that spent them.
@@ -550,16 +552,14 @@ void Counter::expect_any(Nanos until, Unlogged& above) {
   extend(opaque_until_, until + kStallLimit);
   if (!rules_.may_drop) return;
   for (Unlogged* each : {&unlogged_, &above}) each->keep_until(until + kLateLimit);
-  if (!is_one_to_one()) extend(forgot_all_until_, until + kLateLimit);
-  if (until + kLateLimit <= forgot_until_) return;
-  forgot_until_ = until + kLateLimit;
-  forgot_cause_ = lanes_.front().shadow.cause();
+  if (until + kLateLimit > forgot_until_) forgot_cause_ = lanes_.front().shadow.cause();
+  forget_until(until + kLateLimit, !is_one_to_one());
 }
 
 bool Counter::may_pass_on(const Sighting& packet) const {
   if (rules_.may_make()) return true;
   const auto has = [&](uint64_t name) {
-    return holds(name) || recall_.has(name) || expected_.has(name) ||
+    return holds(name) || recall_.has(name) || held_.has(name) || expected_.has(name) ||
            forgotten_.may_have(name, packet.lo - kStallLimit);
   };
   return packet.lo <= std::max(opaque_until_, forgot_until_ + kStallLimit) || has(packet.digest) ||

@@ -4,6 +4,7 @@
 #include "decide/deadlines.h"
 #include "decide/forgotten.h"
 #include "decide/gaps.h"
+#include "decide/late.h"
 #include "decide/recall.h"
 #include "decide/teller.h"
 
@@ -134,7 +135,7 @@ class Counter {
     }
     for (const auto& [key, single] : singles_) visit(single.names, single.id);
   }
-  std::array<const Recall*, 4> lists() const { return {&recall_, &expected_, &lost_, &displaced_}; }
+  std::array<const Recall*, 5> lists() const { return {&recall_, &expected_, &lost_, &displaced_, &held_}; }
   // Until then a packet that seems to pass may be an unlogged or forgotten twin, and the packet itself may
   // follow.
   Nanos recalls_until(bool in_shadow) const {
@@ -149,8 +150,11 @@ class Counter {
   // Whether several sources send into it, or it sends to several. Two directions count as two.
   void set_branched(bool is_branched) { is_branched_ = is_branched || rules_.back != 0; }
 
-  const Recall& lost() const { return lost_; }
-  void add_lost(uint64_t name, Nanos now) { lost_.add(name, now + kStallLimit, now); }
+  // As in Core.
+  Late lost() const;
+  Late held(bool with_unlogged) const;
+  void add_lost(const Late& late, Nanos now);
+  void add_held(const Late& late, Cause cause, Nanos now);
 
   bool is_branched() const { return is_branched_; }
   bool may_drop() const { return rules_.may_drop; }
@@ -164,7 +168,8 @@ class Counter {
   bool has_drained(Nanos time) const;  // As in Core.
   size_t inside() const { return inside_; }
   size_t recalled() const {
-    return std::max({recall_.size(), expected_.size(), lost_.size(), owed_.size(), displaced_.size()});
+    return std::max(
+        {recall_.size(), held_.size(), expected_.size(), lost_.size(), owed_.size(), displaced_.size()});
   }
   size_t unindexed() const { return recall_.size() - recall_.indexed(); }
   size_t bytes() const;
@@ -175,6 +180,9 @@ class Counter {
   using Classes = boost::unordered_flat_map<uint64_t, Copies>;
 
   static constexpr int kMostRouters = 7;  // In one function.
+
+  // More go into a filter. A checkpoint has room for so many.
+  static constexpr size_t kMostHeld = 1024;
 
   // A link asks the function above about an exit only if it reads it this soon, as it does unless a tap
   // stalls.
@@ -193,7 +201,10 @@ class Counter {
   // It may drop, and a packet that enters it unlogged can only come out once, by the name that it had above.
   bool is_one_to_one() const { return rules_.may_drop && !rules_.may_answer && !rules_.recuts; }
   // Whether such an exit must be one that it holds: not a function's own packet, nor a lost one that is late.
-  bool proves_order(uint64_t name) const { return (rules_.may_drop || !rules_.may_send) && !lost_.has(name); }
+  bool proves_order(uint64_t name) const {
+    return (rules_.may_drop || !rules_.may_send) && !lost_.has(name) && !held_.has(name);
+  }
+  bool may_hold(Nanos time) const { return rules_.may_drop || time <= holds_until_; }
   bool allows_fall(int fall) const {  // Of a TTL, beyond suspicion.
     return kind_ == Hop::kFunction ? fall <= kMostRouters : fall >= 0 && fall <= rules_.ttl_fall;
   }
@@ -230,6 +241,9 @@ class Counter {
   bool try_to_hide(Copies& copies, const ExitGaps::Reach& gaps) const;
   bool is_harmed(const Copies& copies, const Sighting& exit) const;
   bool pay(Copies* copies, uint64_t name, const Sighting& exit, Id id, Nanos now);
+  void end_may_drop();
+  bool try_to_let_go(uint64_t name, const Sighting& exit, Id id, bool in_shadow, Tick& tick);
+  void forget_until(Nanos until, bool is_any_number);
   void excuse_as_old(Stranger& stranger, const Sighting& exit, bool by_twin, Tick& tick);
   Excuse shadow_over(const Sighting& exit, uint8_t instance, const Tick& tick) const;
   void take_oldest(Classes::iterator found, const Sighting& exit, Id id, Tick& tick);
@@ -289,6 +303,9 @@ class Counter {
   // With `may_drop`, what it has blocked. At any hop, entries whose seeming exits may have been other
   // packets.
   Recall recall_;
+  // What it had blocked when it lost `may_drop`, or under the last path. Each excuses one exit too many.
+  Recall held_;
+  Nanos holds_until_ = kLongAgo;  // As in Rules.
   // What a function may pass on unlogged. With `may_drop`, only while a gap's count can still pay for it.
   Recall expected_;
   // With `may_drop`: the entries that have paid for no exit. Each can for as long as it may be held itself.

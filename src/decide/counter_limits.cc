@@ -7,8 +7,6 @@
 namespace cw::decide {
 namespace {
 
-// A blocked packet may return this long after it entered, and then takes its time on the link below.
-constexpr Nanos kBlockedKept = kLateLimit + kStallLimit;
 // What a function was to get by some time has passed it and the link below this much later.
 constexpr Nanos kExpectedKept = 2 * kStallLimit;
 
@@ -325,8 +323,9 @@ void Counter::sweep(Nanos bound, std::span<const uint8_t> instances, bool is_wat
   if (tick.now + kTick > std::max(forgot_until_, is_branched_ ? kLongAgo : shadow_until())) recall_.index();
   // The link below asks what this may have passed on, for as long as that link may hold it.
   const Nanos below = kind_ == Hop::kFunction && is_watched ? kStallLimit + kAskedWithin : 0;
-  recall_.expire(rules_.may_drop ? bound - kBlockedKept - (is_watched ? kAskedWithin : 0)
-                                 : all_overdue - below);
+  const Nanos let_go = bound - kBlockedKept - (is_watched ? kAskedWithin : 0);
+  recall_.expire(rules_.may_drop ? let_go : all_overdue - below);
+  held_.expire(let_go);
   expected_.expire(rules_.may_drop ? tick.now + 3 * kTick - kStallLimit
                                    : bound - kExpectedKept - kAskedWithin);
   forgotten_.expire(bound - below);
@@ -338,15 +337,20 @@ void Counter::sweep(Nanos bound, std::span<const uint8_t> instances, bool is_wat
 
 void Counter::shed(size_t most, const NextName& next_name) {
   constexpr size_t kLeastFiltered = 1024;
-  recall_.for_oldest(most, [&](uint64_t name, Nanos entered) {
-    for (const uint64_t each : names_of(name, next_name)) {
-      if (!forgotten_.is_open()) forgotten_.open(std::max(most, kLeastFiltered));
-      forgotten_.add(each, entered + longest_hold());
-    }
-  });
+  const auto filter = [&](Recall& list, size_t kept, size_t room, Nanos hold) {
+    list.for_oldest(kept, [&](uint64_t name, Nanos entered) {
+      for (const uint64_t each : names_of(name, next_name)) {
+        if (!forgotten_.is_open()) forgotten_.open(std::max(room, kLeastFiltered));
+        forgotten_.add(each, entered + hold);
+      }
+    });
+    list.shed(kept);
+  };
+  filter(recall_, most, most, longest_hold());
+  if (held_.size() > kMostHeld) filter(held_, kMostHeld, 2 * (held_.size() - kMostHeld), kLateLimit);
   expected_.for_oldest(
       most, [&](uint64_t, Nanos by) { opaque_until_ = std::max(opaque_until_, by + kExpectedKept); });
-  for (Recall* list : {&recall_, &expected_, &owed_, &lost_, &displaced_}) list->shed(most);
+  for (Recall* list : {&expected_, &owed_, &lost_, &displaced_}) list->shed(most);
 }
 
 // A small part of a function's names gains little over its filter. Those of all that it passes will soon be
@@ -382,7 +386,7 @@ Counter Counter::shed_copy(size_t most, double bits, const NextName& next_name) 
 }
 
 void Counter::look(Outlook& outlook, Nanos now) const {
-  const Nanos excuses_until = std::max(forgotten_.until(), rules_.may_drop ? forgot_until_ : kLongAgo);
+  const Nanos excuses_until = std::max(forgotten_.until(), may_hold(now) ? forgot_until_ : kLongAgo);
   outlook.entry_gap = std::max({outlook.entry_gap, shadow_until(), excuses_until});
   outlook.exit_gap = std::max(outlook.exit_gap, exit_gaps_.widest().until);
   outlook.hiding = std::max(outlook.hiding, hiding_until_);

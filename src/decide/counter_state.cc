@@ -14,12 +14,9 @@ bool Counter::is_blank(Nanos bound) const {
 }
 
 void Counter::set_rules(const Rules& rules) {
-  if (rules_.may_drop != rules.may_drop) owed_ = displaced_ = {};
-  if (rules_.may_drop && !rules.may_drop) {
-    forgot_until_ = forgot_all_until_ = kLongAgo;
-    // In a stream of copies, one that it blocked in its time would be missed only later.
-    for (auto& [key, copies] : classes_) copies.must = copies.entered > 1 ? copies.size() : copies.must;
-  }
+  holds_until_ = std::max(holds_until_, rules.holds_until);
+  if (rules_.may_drop != rules.may_drop) displaced_ = {};
+  if (rules_.may_drop && !rules.may_drop) end_may_drop();
   rules_.take_permissions(rules);
   rules_.patience = rules.may_drop ? std::min(rules.patience, kStallLimit) : kStallLimit;
 }
@@ -46,8 +43,8 @@ size_t Counter::bytes() const {
   return classes_.bucket_count() * sizeof(Classes::value_type) +
          (inside_ - singles_.size()) * sizeof(Copies::Entry) +
          singles_.bucket_count() * sizeof(*singles_.begin()) + passes_.capacity() * sizeof(passes_[0]) +
-         claims_.capacity() * sizeof(Claim) + recall_.bytes() + expected_.bytes() + lost_.bytes() +
-         owed_.bytes() + displaced_.bytes() + parted_.bytes() + forgotten_.bytes();
+         claims_.capacity() * sizeof(Claim) + recall_.bytes() + held_.bytes() + expected_.bytes() +
+         lost_.bytes() + owed_.bytes() + displaced_.bytes() + parted_.bytes() + forgotten_.bytes();
 }
 
 void Counter::rename(const std::function<void(Names&)>& rename, bool was_expected) {
@@ -64,8 +61,8 @@ void Counter::rename(const std::function<void(Names&)>& rename, bool was_expecte
     classes_.emplace(key, std::move(copies));
   }
   const auto new_name = [&](uint64_t name) { return name_of(renamed({name, name})); };
-  for (Recall* list : {&recall_, &expected_, &lost_, &owed_, &displaced_}) list->rename(new_name);
-  if (!was_expected || !rules_.may_drop) forgotten_.lose_names();
+  for (Recall* list : {&recall_, &held_, &expected_, &lost_, &owed_, &displaced_}) list->rename(new_name);
+  if (!was_expected || !may_hold(forgotten_.until() - kStallLimit)) forgotten_.lose_names();
   parted_.rename(
       [&](uint64_t tag) { return renamed({.connection = static_cast<uint32_t>(tag)}).connection; });
   for (Lane& lane : lanes_) lane.rename(new_name);
@@ -100,7 +97,12 @@ void Counter::transfer_lists(Archive& archive, Nanos now) {
   for (Recall* list : {&recall_, &expected_, &lost_}) list->transfer(archive, now);
   if (archive.format() > 2) {
     if (kind_ == Hop::kFunction) recall_.transfer_conditions(archive);
-    (rules_.may_drop ? owed_ : displaced_).transfer(archive, now);
+    if (!rules_.may_drop) displaced_.transfer(archive, now);
+    if (kind_ == Hop::kFunction) {
+      for (Recall* list : {&owed_, &held_}) list->transfer(archive, now);
+      held_.transfer_conditions(archive);
+      archive.time(holds_until_);
+    }
   } else {
     // It said only which were not healthy, and not which of them had been blocked.
     Recall unwell;

@@ -16,6 +16,9 @@ inline constexpr int kOvertakers = 3;
 // A blocked or lost packet that turns up within this time is known for what it is.
 inline constexpr Nanos kLateLimit = 30 * kSecond;
 
+// A blocked packet that returns then takes its time on the link below.
+inline constexpr Nanos kBlockedKept = kLateLimit + kStallLimit;
+
 // Identical packets that have not all come out by their limit, and within this time, are of unknown fate.
 inline constexpr Nanos kLongestCopies = kSecond;
 

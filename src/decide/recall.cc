@@ -57,6 +57,15 @@ uint32_t Recall::find(uint64_t name) const {
   return found == counts_.end() ? 0 : found->second.items - found->second.taken;
 }
 
+void Recall::for_each_left(const std::function<void(uint64_t, Nanos)>& visit) const {
+  boost::unordered_flat_map<uint64_t, uint32_t> passed;
+  for (const Item& item : items_) {
+    const uint32_t taken = counts_.at(item.name).taken;
+    if (taken == 0 || passed[item.name]++ >= taken) visit(item.name, item.time);
+  }
+  for (const Item& item : unindexed_) visit(item.name, item.time);
+}
+
 bool Recall::take(uint64_t name) {
   if (!has(name)) return false;
   ++counts_[name].taken;

@@ -32,6 +32,8 @@ class Recall {
   void for_each(const auto& visit) const {  // Also some names that it no longer has.
     for (const Item& item : items_) visit(item.name);
   }
+  // Visits the name and time of each that it has, the indexed ones oldest first.
+  void for_each_left(const std::function<void(uint64_t, Nanos)>& visit) const;
   // Takes the oldest of that name, if there is one.
   bool take(uint64_t name);
   // It must have that name.

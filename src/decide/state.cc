@@ -76,7 +76,9 @@ void Core::State::set_rules(int hop, const Rules& rules) {
   chain_[hop].rules.take_permissions(rules);
   teller_.set_rules(hop, chain_[hop].rules);
   for (auto& [where, counter] : counters_) {
-    if (where.first == hop) counter.set_rules(chain_[hop].rules);
+    if (where.first != hop) continue;
+    counter.set_rules(chain_[hop].rules);
+    counter.shed(SIZE_MAX, next_name);  // It may be saved before its next tick.
   }
 }
 
@@ -350,7 +352,7 @@ void Core::State::warn_function_below(int link, Counter& counter) {
     Counter& function = at->second;
     if (function.entry_gap_end() < unread) continue;
     blind.push_back(&function);
-    if (counter.shadow_until() >= unread)
+    if (counter.shadow_until() >= unread && now < path_ends)
       function.expect_any(std::max(function.entry_gap_end(), unread) + kStallLimit, counter.unlogged());
   }
   if (blind.empty()) return;
@@ -472,16 +474,27 @@ size_t Core::State::bytes() const {
   return bytes;
 }
 
-std::vector<uint64_t> Core::State::lost() const {
-  std::set<uint64_t> names;
-  for (const auto& [where, counter] : counters_)
-    counter.lost().for_each([&](uint64_t name) { names.insert(name); });
-  return {names.begin(), names.end()};
+Late Core::State::lost() const {
+  Late late;
+  for (const auto& [where, counter] : counters_) late.merge(counter.lost());
+  return late;
 }
 
-void Core::State::add_lost(std::span<const uint64_t> names) {
+void Core::State::add_lost(const Late& late) {
+  for (auto& [where, counter] : counters_) counter.add_lost(late, now);
+}
+
+Late Core::State::held(std::span<const int> hops, bool with_unlogged) const {
+  Late late;
+  for (const auto& [where, counter] : counters_) {
+    if (std::ranges::count(hops, where.first) > 0) late.merge(counter.held(with_unlogged));
+  }
+  return late;
+}
+
+void Core::State::add_held(int hop, const Late& late, Cause cause) {
   for (auto& [where, counter] : counters_) {
-    for (const uint64_t name : names) counter.add_lost(name, now);
+    if (where.first == hop) counter.add_held(late, cause, now);
   }
 }
 

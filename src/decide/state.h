@@ -28,8 +28,10 @@ class Core::State {
   size_t bytes() const;
   size_t told_bytes() const { return teller_.told_bytes(); }
   void forget_told() { teller_.forget(now, 0); }
-  std::vector<uint64_t> lost() const;
-  void add_lost(std::span<const uint64_t> names);
+  Late lost() const;
+  void add_lost(const Late& late);
+  Late held(std::span<const int> hops, bool with_unlogged) const;
+  void add_held(int hop, const Late& late, Cause cause);
   void rename(const std::function<void(Names&)>& rename);
 
   // Saves only so many recalled packets of each list, and so many halves.
@@ -49,6 +51,7 @@ class Core::State {
   Fates fates;
   std::map<Source, Log> logs;
   NextName next_name;  // Empty unless a rename is expected.
+  Nanos path_ends = kForever;
 
  private:
   // A counter goes by its hop, and at a function also by its instance.

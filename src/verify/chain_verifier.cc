@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "base/point.h"
-#include "packet/digester.h"
 #include "tap/log.h"
 #include "verify/entry.h"
 #include "verify/lost_time.h"
@@ -37,18 +36,6 @@ void end_at_removal(Nanos removed_at, decide::Output& output) {
   }
 }
 
-uint64_t print_of_key(const pb::Chain& chain) {
-  const auto key = Key::from_bytes(chain.key());
-  return key ? packet::Digester(*key).digest_of({}) | 1 : 0;
-}
-
-std::optional<Checkpoint::Lost> lost_by(const decide::Core& core, const pb::Chain& named_by) {
-  std::vector<uint64_t> names = core.lost();
-  if (names.empty()) return std::nullopt;
-  if (names.size() > Checkpoint::Lost::kMost) return Checkpoint::Lost();
-  return {{print_of_key(named_by), std::move(names)}};
-}
-
 // Under other settings a checkpoint says nothing of the logs, but its findings are still to be told.
 Checkpoint for_settings(Checkpoint saved, const recover::Span& span) {
   if (!saved.fits(span)) saved.place = {};
@@ -68,8 +55,6 @@ recover::Recovery::Options recovery_options(const recover::Span& span, const Cha
           .lost_because = !span.has_version(mark.settings_version) && !mark.stands_in()
                               ? Reason::kSettingsChanged
                               : Reason::kTapBlind,
-          .lacks_lost = options.checkpoint.lost &&
-                        options.checkpoint.lost->key_print != print_of_key(*span.changes().front().chain),
           .began = options.began,
           .doubt_until = std::max(options.doubt_until, rereads ? options.began : kLongAgo),
           .saved = place,
@@ -82,6 +67,7 @@ struct ChainVerifier::Parts {
   Parts(const recover::Span& span, const pb::Chain& chain, const Options& options)
       : on_sent(options.on_sent),
         opened_at(options.began),
+        first_settings(span.changes().front().chain),
         layout(chain),
         shape(recover::shape_of(chain)),
         saved(for_settings(options.checkpoint, span)),
@@ -133,7 +119,7 @@ struct ChainVerifier::Parts {
     }
     if (!start) return false;
     if (!core) core.emplace(shape, start->time);
-    if (saved.lost) core->add_lost(saved.lost->names);
+    leftovers = std::exchange(saved.leftovers, {});
     began_at = start->time;
     std::multimap<decide::Source, Checkpoint> shares;
     for (size_t index = 1; Checkpoint & other : std::exchange(saved.others, {})) {
@@ -159,6 +145,7 @@ struct ChainVerifier::Parts {
   // Takes some more of the logs through the core and into the notes. Returns whether there is more.
   bool step() {
     const bool more = recovery.advance(*core);
+    std::exchange(leftovers, {}).give(*core, *first_settings);
     for (const auto& entry : entries) deal(*entry);
 
     decide::Output output;
@@ -266,9 +253,11 @@ struct ChainVerifier::Parts {
 
   std::function<void(const recover::SentRun&)> on_sent;
   Nanos opened_at;
+  std::shared_ptr<const pb::Chain> first_settings;
   Layout layout;
   decide::Chain shape;
-  Checkpoint saved;  // Until the core has begun.
+  Checkpoint saved;     // Until the core has begun.
+  Leftovers leftovers;  // From then until its first step.
   recover::Recovery recovery;
   std::optional<decide::Core> core;
   Nanos began_at = kLongAgo;
@@ -432,7 +421,7 @@ Checkpoint ChainVerifier::checkpoint() {
   if (core.now() > parts.logs_end.hi) {
     checkpoint.place = {};
     checkpoint.core.clear();
-    checkpoint.lost = lost_by(core, parts.recovery.named_by());
+    checkpoint.leftovers = Leftovers::of(core, parts.recovery, parts.logs_end.lo);
   }
   return checkpoint;
 }

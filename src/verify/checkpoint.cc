@@ -37,7 +37,14 @@ constexpr Nanos kFarthest = kForever / 3 * 2;
 constexpr Nanos kFarthestFromNow = kForever / 8;
 
 // A checkpoint's lists are mostly empty, so a byte says which follow.
-enum Part : uint8_t { kBlocks = 1, kFindings = 2, kStrays = 4, kRecorded = 8, kLost = 16, kOthers = 128 };
+enum Part : uint8_t {
+  kBlocks = 1,
+  kFindings = 2,
+  kStrays = 4,
+  kRecorded = 8,
+  kLeftovers = 16,
+  kOthers = 128
+};
 
 Nanos read_time(Reader& in, Nanos farthest = kFarthest) {
   const Nanos time = in.zigzag();
@@ -194,10 +201,7 @@ bool read_own_part(Reader& in, uint8_t format, size_t points, Checkpoint& checkp
   read_list(in, (parts & kStrays) != 0, checkpoint.strays,
             [&] { return Stray{read_time(in), read_time(in), Notes::read(in)}; });
   read_list(in, (parts & kRecorded) != 0, checkpoint.recorded_until, [&] { return in.zigzag(); });
-  if (format >= 6 && (parts & kLost) != 0) {
-    checkpoint.lost = {in.varint(), std::vector<uint64_t>(in.count())};
-    for (uint64_t& name : checkpoint.lost->names) name = in.varint();
-  }
+  if (format >= 6 && (parts & kLeftovers) != 0) checkpoint.leftovers = Leftovers::read(in);
   return (parts & kOthers) != 0;
 }
 
@@ -283,7 +287,7 @@ std::string encode(const Checkpoint& checkpoint) {
   const uint8_t parts =
       (checkpoint.blocks.empty() ? 0 : kBlocks) | (checkpoint.findings.empty() ? 0 : kFindings) |
       (checkpoint.strays.empty() ? 0 : kStrays) | (checkpoint.recorded_until.empty() ? 0 : kRecorded) |
-      (checkpoint.lost ? kLost : 0) | (checkpoint.others.empty() ? 0 : kOthers);
+      (checkpoint.leftovers.parts.empty() ? 0 : kLeftovers) | (checkpoint.others.empty() ? 0 : kOthers);
   out.fixed(parts, 1);
   if ((parts & (kBlocks | kFindings)) != 0) {
     out.zigzag(checkpoint.now / kMillisecond);
@@ -302,11 +306,7 @@ std::string encode(const Checkpoint& checkpoint) {
     stray.notes.write(out);
   });
   write_list(out, checkpoint.recorded_until, [&](Nanos time) { out.zigzag(time); });
-  if (checkpoint.lost) {
-    out.varint(checkpoint.lost->key_print);
-    out.varint(checkpoint.lost->names.size());
-    for (const uint64_t name : checkpoint.lost->names) out.varint(name);
-  }
+  if ((parts & kLeftovers) != 0) checkpoint.leftovers.write(out);
   write_list(out, checkpoint.others, [&](const Checkpoint& other) { bytes += encode(other); });
   return bytes;
 }

@@ -8,6 +8,7 @@
 #include "decide/output.h"
 #include "packet/sighting.h"
 #include "verify/clock_note.h"
+#include "verify/leftovers.h"
 #include "verify/notes.h"
 #include "verify/recover/place.h"
 #include "verify/recover/span.h"
@@ -95,15 +96,7 @@ struct Checkpoint {
   // As in `place`, if any is set, and on its tap's clock. What the tap missed up to then has its strays.
   std::vector<Nanos> recorded_until;
 
-  // Once a path is finished with: as Core::lost(), by the key of this print. It is 0 if they were too many.
-  struct Lost {
-    static constexpr size_t kMost = 1024;
-    uint64_t key_print = 0;
-    std::vector<uint64_t> names;
-
-    bool operator==(const Lost&) const = default;
-  };
-  std::optional<Lost> lost;
+  Leftovers leftovers;  // Once a path is finished with.
 
   ClockNote clocks;  // The ChainList keeps it, since a ChainVerifier knows no clock.
 

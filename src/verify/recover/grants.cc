@@ -10,8 +10,6 @@ namespace {
 
 // Each packet that entered under a grant has been decided so long after the next.
 constexpr Nanos kKept = decide::kStallLimit + 2 * kSecond;
-// What entered under `may_drop` may come out for so long.
-constexpr Nanos kHeld = decide::kLateLimit + decide::kStallLimit;
 
 bool loses_may_drop(const decide::Chain& before, const decide::Chain& after) {
   return !std::ranges::equal(before, after, [](const decide::Hop& had, const decide::Hop& has) {
@@ -85,7 +83,9 @@ Nanos Grants::apply(decide::Core& core) {
   }
   Nanos until = begun < grants_.size() ? grants_[begun].earliest() : kForever;
   for (; begun > 1; --begun, grants_.erase(grants_.begin())) {
-    if (grants_[1].latest() + (loses_may_drop(grants_[0].shape, grants_[1].shape) ? kHeld : kKept) > tick)
+    if (grants_[1].latest() +
+            (loses_may_drop(grants_[0].shape, grants_[1].shape) ? decide::kBlockedKept : kKept) >
+        tick)
       break;
   }
   for (int hop = 0; hop < std::ssize(grants_.front().shape); ++hop) {
@@ -93,8 +93,8 @@ Nanos Grants::apply(decide::Core& core) {
       core.set_rules(hop, rules_of(hop, begun, tick));
   }
   for (size_t index = 1; index < begun; ++index) {
-    for (const Nanos end : {grants_[index].latest() + decide::kStallLimit, grants_[index].latest() + kHeld})
-      until = std::min(until, end > tick ? end : kForever);
+    const Nanos end = grants_[index].latest() + decide::kStallLimit;
+    until = std::min(until, end > tick ? end : kForever);
   }
   return until;
 }
@@ -129,8 +129,10 @@ decide::Rules Grants::rules_of(int hop, size_t end, Nanos time) const {
   for (size_t index = 0; index + 1 < end; ++index) {
     const decide::Rules& earlier = grants_[index].shape[hop].rules;
     const Nanos ended = grants_[index + 1].latest();
-    rules.may_drop |= earlier.may_drop && time < ended + kHeld;
+    if (earlier.may_drop && !grants_[index + 1].shape[hop].rules.may_drop)
+      rules.holds_until = ended + decide::kBlockedKept;
     if (time >= ended + decide::kStallLimit) continue;
+    rules.may_drop |= earlier.may_drop;
     rules.may_send |= earlier.may_send;
     rules.may_answer |= earlier.may_answer;
     rules.rewrites |= earlier.rewrites;

@@ -123,6 +123,10 @@ Recovery::Version& Recovery::version_of(uint32_t version) {
                                    [](const Version& each) { return each.settings->version(); });
 }
 
+const pb::Chain& Recovery::last_with(uint32_t key) const {
+  return *std::prev(std::ranges::upper_bound(versions_, key, {}, &Version::key))->settings;
+}
+
 bool Recovery::start(size_t index, const tap::LogStart& given, Nanos offset, Nanos error) {
   Source& source = sources_[index];
   PointLog& log = source.log;
@@ -180,6 +184,7 @@ void Recovery::set_offset(size_t index, Nanos offset) { sources_[index].log.set_
 
 void Recovery::outdate(Nanos from, Nanos now) {
   constexpr Nanos kLongerThanAnyWait = 24 * 3600 * kSecond;
+  path_ends_ = from - 2 * Change::kHeardWithin;
   for (const Source& source : sources_)
     gaps_.add_blind(source.id, {from, now + kLongerThanAnyWait}, Reason::kSettingsChanged);
 }
@@ -242,6 +247,7 @@ bool Recovery::advance(decide::Core& core) {
   }
   rules_until_ = grants_.apply(core);
   excuse_undated_grants();
+  core.end_path(path_ends_);
 
   bool moved = false;
   const Nanos slowest = through() + seam_error_;
@@ -407,6 +413,12 @@ Renamer::Way Recovery::find_way(const Source& source, decide::Core& core) {
 // If it must be early, packets that have only a former name may be inside a hop, or blocked and yet to
 // return.
 void Recovery::rename(const Renamer::Keys& keys, decide::Core& core) {
+  std::vector<Nanos> holds_unnamed(may_drop_.size(), kLongAgo);  // Until then, by the point above a function.
+  for (int hop = 1; hop + 1 < std::ssize(may_drop_); hop += 2) {
+    decide::Late held = renamer_.by_next_key(core.held({&hop, 1}, false));
+    if (renamer_.next_key() == renamer_.key()) held.shed(0);
+    holds_unnamed[hop] = held.any_until;
+  }
   const Nanos unnamed_until = renamer_.finish(core, keys);
   const Nanos now = std::max(core.now(), through());
   const bool may_be_inside = now < unnamed_until + kSeam && !core.has_drained(unnamed_until);
@@ -418,10 +430,12 @@ void Recovery::rename(const Renamer::Keys& keys, decide::Core& core) {
     const size_t point = source.id.point;
     Nanos named = named_since(&source);
     for (const Source* above : source.above) named = std::max(named, named_since(above));
+    const bool may_hold =
+        holds_unnamed[point] > core.now() || (may_drop_[point] && core.now() < named + kSeam);
     if (may_be_inside) {
       gaps_.add_blind(source.id, {core.now(), std::max(core.now(), unnamed_until)}, Reason::kSettingsChanged,
-                      may_drop_[point]);
-    } else if (may_drop_[point] && now < named + decide::kLateLimit) {
+                      may_drop_[point] || may_hold);
+    } else if (may_hold && now < named + decide::kLateLimit) {
       gaps_.add_forgetting(source.id, std::max(start_ + 1, named), Reason::kSettingsChanged);
     }
     // A packet that is counted by its digest in place of a family is not renamed.

@@ -82,7 +82,6 @@ class Recovery {
     // The chain has had verdicts, so unless a saved core goes on, what it knew is lost.
     bool had_owner = false;
     Reason lost_because = Reason::kTapBlind;  // For the gaps of that loss.
-    bool lacks_lost = false;  // The last path lost packets that may turn up, and their names are gone.
 
     Nanos began = kLongAgo;        // Now, on the timeline.
     Nanos doubt_until = kLongAgo;  // Before this the timeline is not to be trusted.
@@ -117,10 +116,9 @@ class Recovery {
   // It left with one of those, and is in no Place.
   bool is_forgotten(size_t index) const { return is_forgotten(sources_[index]); }
 
-  // Settings with the key by which the core knows packets.
-  const pb::Chain& named_by() const {
-    return *std::ranges::lower_bound(versions_, renamer_.key(), {}, &Version::key)->settings;
-  }
+  // The last settings with the newest key that a log has shown, and the core's names under that.
+  const pb::Chain& next_named_by() const { return last_with(renamer_.next_key()); }
+  decide::Late by_next_key(decide::Late late) const { return renamer_.by_next_key(std::move(late)); }
 
   // The tag of a connection that the core may know by its former one.
   Tag own_tag(Tag tag) const { return renamer_.own_tag(tag); }
@@ -321,6 +319,7 @@ class Recovery {
   bool work_on(Source& source, Nanos slowest, decide::Core& core);
   Version& version_of(uint32_t version);
   Version& version_of(const PointLog::Life& life) { return version_of(life.start.settings_version); }
+  const pb::Chain& last_with(uint32_t key) const;
   const packet::FieldCode& code_of(uint32_t key);
   bool is_renaming() const { return renamer_.key() != versions_.back().key; }
   static bool is_lost(const Source& source);
@@ -367,6 +366,7 @@ class Recovery {
   std::map<decide::Source, Nanos> leavers_;  // Those that are not read. No packet reached them after this.
   bool seated_ = false;
   bool has_ended_ = false;
+  Nanos path_ends_ = kForever;  // No log ends before this for the sake of the next path.
   Gaps gaps_;
   QueueLosses queue_losses_;
   bool knows_queue_losses_ = false;  // Which of them a saved core has used.

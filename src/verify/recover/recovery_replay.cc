@@ -181,8 +181,7 @@ std::optional<Nanos> Recovery::start_anew(bool lost) {
     const bool has_joined =
         source.stays.front().joined && life.start.run == 0 && life.since() > options_.doubt_until;
     if (!has_joined && (options_.had_owner || lost)) {
-      const bool forgot =
-          options_.lost_because != Reason::kSettingsChanged || may_drop_[point] || options_.lacks_lost;
+      const bool forgot = options_.lost_because != Reason::kSettingsChanged || may_drop_[point];
       gaps_.add_blind(source.id, {kLongAgo, std::max(life.since_at_most(), options_.doubt_until)},
                       options_.lost_because, forgot);
     } else if (!has_joined && !is_first_log(source)) {
@@ -197,11 +196,8 @@ std::optional<Nanos> Recovery::start_anew(bool lost) {
 std::pair<Place, uint32_t> Recovery::place(const decide::Core& core, const std::vector<Replay>& taggers) {
   const Nanos reach =
       std::min({std::ranges::min(taggers, {}, &Replay::sent).sent, core.now() - kNamesReach, unnamed_from_});
-  const auto last_with = [&](uint32_t key) {
-    return std::prev(std::ranges::upper_bound(versions_, key, {}, &Version::key))->settings->version();
-  };
   Place place{.cursors_only = false,
-              .renaming = {last_with(renamer_.key())},
+              .renaming = {last_with(renamer_.key()).version()},
               .granting = grants_.save(core.now()),
               .instances_version = instances_version_};
   uint32_t oldest = std::min(place.renaming.key, place.granting.passed);
@@ -229,7 +225,7 @@ std::pair<Place, uint32_t> Recovery::place(const decide::Core& core, const std::
     if (until > core.now()) place.leaving[source] = tap::ceil_to(until - core.now(), kMillisecond);
   }
   if (renamer_.next_key() != renamer_.key()) {
-    place.renaming.next_key = last_with(renamer_.next_key());
+    place.renaming.next_key = last_with(renamer_.next_key()).version();
     place.renaming.next_key_age =
         tap::ceil_to(core.now() - std::max(next_key_since, core.now() - Renamer::kLongest), kMillisecond);
   }

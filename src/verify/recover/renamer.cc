@@ -55,6 +55,18 @@ Digest Renamer::next_digest(Digest former) const {
   return found != names.end() ? found->second : former;
 }
 
+decide::Late Renamer::by_next_key(decide::Late late) const {
+  if (later_.empty()) return late;
+  const Names& names = later_.rbegin()->second.names[kDigests];
+  decide::Late renamed{.any_until = late.any_until};
+  for (const auto& [former, until] : late.named) {
+    const auto found = names.find(former);
+    if (found != names.end()) renamed.named.push_back({found->second, until});
+    if (found == names.end()) renamed.any_until = std::max(renamed.any_until, until);
+  }
+  return renamed;
+}
+
 Tag Renamer::own_tag(Tag former) const {
   for (const Later& later : later_ | std::views::values | std::views::reverse) {
     if (const auto found = later.names[kTags].find(former); found != later.names[kTags].end())

@@ -78,8 +78,9 @@ class Renamer {
   // Returns the time up to which it has had packets that keep a name by which no tap knows them.
   Nanos finish(decide::Core& core, const Keys& keys);
 
-  Digest next_digest(Digest former) const;  // As finish() would now rename it.
-  Tag own_tag(Tag former) const;            // Or `former`, if it is none.
+  Digest next_digest(Digest former) const;            // As finish() would now rename it.
+  decide::Late by_next_key(decide::Late late) const;  // Those that no tap has named by it lose their names.
+  Tag own_tag(Tag former) const;                      // Or `former`, if it is none.
 
   size_t bytes() const { return 2 * sizeof(Names::value_type) * names(); }
   uint32_t key() const { return key_; }  // The core's.

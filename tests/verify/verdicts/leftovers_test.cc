@@ -140,7 +140,8 @@ TEST_P(Leftovers, N3103_APacketIsCountedOnceAcrossANewKeyAndTwoPaths) {
   permit(9, true, {"send tcp port 1"});
   permit(15, true);
   forge(kLastLink, 45);
-  EXPECT_EQ(findings(), (Counts{{"drop dpi>exit", 1}, {"sequel inject dpi>exit", 1}, {"inject dpi>exit", 1}}));
+  EXPECT_EQ(findings(),
+            (Counts{{"drop dpi>exit", 1}, {"sequel inject dpi>exit", 1}, {"inject dpi>exit", 1}}));
 }
 
 TEST_P(Leftovers, N3104_OneMayLeaveAfterMayDropIsNarrowed) {
@@ -165,7 +166,7 @@ TEST_P(Leftovers, N3104_OneWhoseNameIsGoneIsADoubtForItsTime) {
   new_key(3);
   permit(5, false, {"drop tcp"});
   permit(20, false);
-  forge(kFirewall, 42);
+  forge(kFirewall, 48);
   EXPECT_EQ(findings(), (Counts{{"inject firewall", 1}}));
 }
 

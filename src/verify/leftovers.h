@@ -1,0 +1,40 @@
+#pragma once
+
+#include "base/wire.h"
+#include "decide/core.h"
+#include "verify/recover/shape.h"
+
+namespace cw::recover {
+class Recovery;
+}  // namespace cw::recover
+
+namespace cw::verify {
+
+// What one path's core hands to the next: the packets that it proved missing, and those that a function had
+// blocked. One that comes out under the next path is not counted again, and accuses no honest function.
+struct Leftovers {
+  struct Part {
+    std::string function;  // That holds them. Empty for the missing ones.
+    std::vector<uint64_t> names;
+    // From the end of the path, in whole milliseconds: how long those may come out, and how long any other.
+    Nanos named_for = 0;
+    Nanos any_for = 0;
+
+    bool operator==(const Part&) const = default;
+  };
+
+  uint64_t key_print = 0;  // Of the key that gave the names.
+  std::vector<Part> parts;
+
+  // The first of the path's logs ended at `end`.
+  static Leftovers of(const decide::Core& core, const recover::Recovery& recovery, Nanos end);
+  // Call it before the next core's first tick, once its instances have joined.
+  void give(decide::Core& core, const pb::Chain& first_settings) const;
+
+  void write(Writer& out) const;
+  static Leftovers read(Reader& in);
+
+  bool operator==(const Leftovers&) const = default;
+};
+
+}  // namespace cw::verify
