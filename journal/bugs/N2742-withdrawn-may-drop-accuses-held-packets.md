@@ -17,4 +17,6 @@ We weighed a new list in the core of what was blocked. Filters and the excuses a
 
 **Cost.** Group 0 keeps the earlier settings 28 s longer. By reading, a drop in a stream of identical packets that has not drained since the withdrawal is only doubted for that time.
 
+**Second fix.** That one hid deeds (N3100, N3101), and was replaced by the list that we had rejected: [what-a-hop-still-holds.md](../what-a-hop-still-holds.md).
+
 **Test.** `HeldPackets.N2742_*` failed without the fix. `AChange.N2742_*` guards against a new excuse, and passed before too. The tester's script passed on the real programs (1 run).

@@ -1,6 +1,6 @@
 # N3104: A packet that entered under `may_drop` reads `inject` if that is narrowed while it is held, or is withdrawn before a new path.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 96a17949.
@@ -9,6 +9,10 @@ Class: WRONG
 All ten were told as injected (3 runs of 3). So they were if it was withdrawn, and a `select` came 2 s later (1 run). After the withdrawal alone there was no finding (1 run).
 518afbab has it too (2 runs). It is what is left of N2742.
 
-**Cause.** Only read. Those changes begin a new core. `Recovery::start_anew` lets a function have forgotten packets only if `may_drop_` says so, and that knows only the new path's settings.
+**Cause.** Those changes begin a new core. `Recovery::start_anew` lets a function have forgotten packets only if `may_drop_` says so, and that knows only the new path's settings.
 
-**Test.** `tests/finds/history/new_path_accuses_former_holder.py`, which is expected to fail.
+**Fix.** That checkpoint also has what each function had blocked, by the function's name: [what-a-hop-still-holds.md](../what-a-hop-still-holds.md).
+
+**Cost.** Up to 9 KB a function in that checkpoint. A held packet that comes out is a doubt. If names are missing, so is any new packet of that function, for the rest of their 33 s.
+
+**Test.** `Leftovers.N3104_*` failed without the fix. The tester's script passed on the real programs (1 run).

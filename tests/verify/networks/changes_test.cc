@@ -603,6 +603,29 @@ TEST(AChangeOfKey, N2309_AndAMoveExcuseNoBusyFirewall) {
   EXPECT_EQ(report.hidden.size(), 0);
 }
 
+// The IDS and the link to it lie between healthy taps.
+TEST(AChangeOfKey, N3200_ThatOneTapLacksForLongHidesNothingBetweenOthers) {
+  constexpr int kDpi = 3;
+  for (const int late : {0, kDpi, kDpi + 1}) {
+    NetworkRig rig(1, {{"tagger"}, {"fw"}, {"ids"}, {"dpi"}, {"exit"}}, 40);
+    rig.run_traffic(10 * kSecond);
+    rig.world().network().isolate(rig.tap(late, 0).address());
+    rig.set_deaf(late, 0, true);
+    rig.change_key();
+    rig.run_traffic(30 * kSecond);
+    for (int step = 0; step < 100; ++step) {
+      rig.tamper({.kind = static_cast<Kind>(step % 3), .stage = kIds, .inside = step % 2 == 0});
+      rig.run_traffic(kSecond / 5);
+    }
+    rig.world().network().heal();
+    rig.set_deaf(late, 0, false);
+    rig.run_traffic(10 * kSecond);
+    const NetworkRig::Report report = rig.finish();
+    EXPECT_THAT(report.wrongs, IsEmpty()) << late;
+    EXPECT_EQ(report.hidden.size(), 0) << late;
+  }
+}
+
 TEST(ALostLog, Open_U37_IsToldOnlyForItsOwnTimeByANewOwner) {
   NetworkRig rig(1, {{"tagger"}, {"fw"}, {"exit"}}, 100);
   rig.run_traffic(10 * kSecond);
