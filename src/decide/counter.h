@@ -83,7 +83,7 @@ class Counter {
   // pass on.
   void expect(const Copies& copies, Nanos by, bool is_watched, Nanos now);
   // Packets that are not known may have entered unlogged until then. They are among those of the link above.
-  void expect_any(Nanos until, Unlogged& above);
+  void expect_any(Nanos until, Unlogged& above, bool hides_names);
   Unlogged& unlogged() { return unlogged_; }
   bool may_pass_on(const Sighting& packet) const;
 

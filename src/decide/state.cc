@@ -352,8 +352,9 @@ void Core::State::warn_function_below(int link, Counter& counter) {
     Counter& function = at->second;
     if (function.entry_gap_end() < unread) continue;
     blind.push_back(&function);
-    if (counter.shadow_until() >= unread && now < path_ends)
-      function.expect_any(std::max(function.entry_gap_end(), unread) + kStallLimit, counter.unlogged());
+    if (counter.shadow_until() >= unread)
+      function.expect_any(std::max(function.entry_gap_end(), unread) + kStallLimit, counter.unlogged(),
+                          now < path_ends);
   }
   if (blind.empty()) return;
   const bool is_watched = has_siblings(hop + 1);

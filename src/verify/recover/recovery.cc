@@ -286,8 +286,15 @@ bool Recovery::work_on(Source& source, Nanos slowest, decide::Core& core) {
     source.rebuilder.catch_up(log.cursor_time());
     if (log.runs().empty()) break;
     const Nanos lead = slowest + (in_core(source) < most_ahead ? kLead : decide::kTick);
-    const bool is_wanted =
-        log.cursor_time() <= lead || waited || std::ranges::any_of(source.above, &Source::waits_for_below);
+    // A tap that lacks the new key waits for every run below. None may get far ahead, or it would end the
+    // overlap too soon.
+    const auto needs = [&](const Source* above) {
+      return above->waits_for_below &&
+             (!is_renaming() ||
+              log.cursor_time() <= above->log.runs().front().bounds().hi + decide::kStallLimit);
+    };
+    const bool is_wanted = log.cursor_time() <= lead || (waited && !(moved && is_renaming())) ||
+                           std::ranges::any_of(source.above, needs);
     source.held_back = packets >= kPacketsAtOnce || !is_wanted;
     if (source.held_back) break;
     packets_.traces.clear();
@@ -396,6 +403,19 @@ bool Recovery::overlap_is_over() const {
   });
 }
 
+// What a tap that lacks the next key logs must have left the chain when the core is renamed, or every hop
+// would have a gap. So that tap's own gap begins a little sooner.
+bool Recovery::is_too_late(const Renamer::Keys& keys, Nanos time) const {
+  Renamer::Keys next = {.own = keys.own, .since = kForever};
+  for (const Source& source : sources_) {
+    for (const Renamer::Keys& each : source.keys) {
+      if (each.former != renamer_.key() || each.own <= keys.own || each.since <= kLongAgo) continue;
+      if (each.own > next.own || (each.own == next.own && each.since < next.since)) next = each;
+    }
+  }
+  return next.own > keys.own && time >= next.since + Renamer::kLongest - kSeam - kLead;
+}
+
 // For the source's first run.
 Renamer::Way Recovery::find_way(const Source& source, decide::Core& core) {
   const PointLog::Run& run = source.log.runs().front();
@@ -406,6 +426,7 @@ Renamer::Way Recovery::find_way(const Source& source, decide::Core& core) {
       if (later.own > keys.own && later.former == keys.former) keys.since = std::max(keys.since, later.since);
     }
   }
+  if (is_renaming() && is_too_late(keys, run.bounds().hi)) return Renamer::Way::kNone;
   while (renamer_.way_of(keys, run.bounds().hi) == Renamer::Way::kAfterRename) rename(keys, core);
   return renamer_.way_of(keys, run.bounds().hi);
 }

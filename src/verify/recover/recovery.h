@@ -326,6 +326,7 @@ class Recovery {
   void excuse_unheard_of(const Source& source, Bounds bounds);
   void excuse_undated_grants();
   bool overlap_is_over() const;
+  bool is_too_late(const Renamer::Keys& keys, Nanos time) const;
   Renamer::Way find_way(const Source& source, decide::Core& core);
   void rename(const Renamer::Keys& keys, decide::Core& core);
   Rebuilder::Result recover(Source& source, Renamer::Way way);
