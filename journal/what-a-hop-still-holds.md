@@ -21,6 +21,9 @@ The tester's figures are not our own runs. Only the chosen options were built.
 
 An old path ends with a gap at every point, and two blind taps make a function forget. So every function that may drop seemed to lack names. We first saved when the forgetting began, and compared that with the end of the logs.
 A forgetting that was still running was then prolonged by each new path, and a test's forgery 37 s after the first was excused. Now the core is told when the path ends.
+Our first form of that also skipped the warning to the link below, and `AChange.N2050_*` showed 268 false injections.
+
+On 360 fresh seeds of three `NetworkFaults` tests (from 770000), the same ten seeds failed before and after. Hidden deeds fell from 296 to 290.
 
 ## Two leads of the tester's
 

@@ -1,6 +1,6 @@
 # N3200: If one tap is cut off or paused for over 36 s after a new key, tampering between healthy taps gets no finding until it is back.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 73ce32a2, first in a recorded run under faults.
@@ -10,7 +10,12 @@ None of 20 drops on `tagger>fw` from 41 to 45 s got a finding (2 runs of 2). The
 With a cut of 50 s, 135 to 173 deeds of each kind and place were untold, from about 37 s until the tap was back (1 run). A paused exit did the same (1 run).
 A cut-off tagger hid all on its own link from 36 s on, but only about 0.5 s on the other hops (1 run).
 
-**Cause.** Only read. The healthy taps' runs end the overlap 36 s after the key. `Recovery::rename` then makes every point blind until `unnamed_until`, the last packet that the core has had under the old key.
-It seems that the late tap's whole backlog has been given by then. N2807's fix meant that such a tap loses only its own runs.
+**Cause.** A run under the old key never fits those below it, so the late tap waited for each. That let it, and the tap below, be given their whole backlog at once.
+The first run past the overlap then renamed the core too soon, and every point was blind up to the last packet that had only its old name.
 
-**Test.** `tests/finds/history/long_cut_across_key_blinds_all_hops.py`, which is expected to fail.
+**Fix.** During an overlap no log is given further ahead than another waits for. A tap that still lacks the key is blind from 4.5 s before the overlap ends, so none of its packets is inside a hop at the renaming.
+We first gave the renaming's gap only to the late tap. A late exit's last packets then read `inject`, since it had been given them before the tap above.
+
+**Cost.** The late tap's own hops are blind from 31.5 s after the key, where it was 36 s.
+
+**Test.** `AChangeOfKey.N3200_*` hid 5, 99 and 70 of 100 deeds without the fix. The tester's script passed on the real programs (1 run).
