@@ -7,7 +7,8 @@ Class: CLEAN
 
 **How it showed.** By install.md a reloaded witness hands its logs to its next process, and none of its three exceptions applies. The tagger was cut off from 1 to 21 s, the chain was removed at 9 s, and a witness was reloaded at 17 s.
 None of 20 packets that its function dropped from 3 to 7 s got a finding (2 runs of 2). They read `tap_blind`. Without the removal all were told (1 run). 518afbab has it too (1 run).
+The reload of an instance that had just left the chain lost its log too: 25 drops of 25 were untold (2 runs of 2), and none without the reload (1 run). That witness had no other chain. The script does not have this case.
 
-**Cause.** Only read. `Tap::save_logs` passes over a chain that is `removed`, though its verifier has yet to read it.
+**Cause.** Only read. `Tap::save_logs` passes over a chain that is `removed`, though its verifier has yet to read it. It saves retired logs only beside a present one, and `TapServer::step_down` hands nothing over if no chain is left.
 
 **Test.** `tests/finds/history/reload_loses_removed_chains_log.py`, which is expected to fail.
