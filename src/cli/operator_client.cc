@@ -12,7 +12,7 @@
 namespace cw::cli {
 namespace {
 
-constexpr int kAttemptsToRead = 3;
+constexpr size_t kAttemptsToRead = 3;
 
 }  // namespace
 
@@ -41,7 +41,7 @@ Status OperatorClient::exchange(std::string_view method, const std::string& path
     const Status reached = exchange("GET", "nodes/%01", nullptr, none);
     if (!reached && reached.error().code == Code::kUnavailable) return reached;
   }
-  int attempts = method == "GET" ? kAttemptsToRead : 1;
+  size_t attempts = method == "GET" ? std::max(kAttemptsToRead, http_->servers()) : 1;
   while (true) {
     const auto response = http_->request(method, path.starts_with('/') ? path : "/v1/operator/" + path,
                                          body == nullptr ? "" : node::to_json(*body));

@@ -10,6 +10,7 @@ namespace {
 constexpr Nanos kTimeout = 500 * kMillisecond;
 constexpr int kWorthABatch = 16;  // Fewer go at every second beat.
 constexpr size_t kUnevenCallers = 100;
+constexpr int kMostBeatsBehind = 10 * kSecond / raft::kBeat;
 
 // A leader may have been alone for this long. If it outlasted its followers, all their nodes would come to
 // it.
@@ -39,6 +40,7 @@ bool HeartbeatRelay::in_touch() const { return host_.leads(kControlGroup) || bea
 void HeartbeatRelay::send() {
   raft::after_beats(runtime_, 1, [this] { send(); });
   if (beats_in_touch_ > 0) --beats_in_touch_;
+  if (beats_behind_ < kMostBeatsBehind) ++beats_behind_;
   if (runtime_.now() / raft::kBeat % 2 == 0 && waiting_.beats_size() < kWorthABatch) return;
   pb::Heartbeats batch = std::exchange(waiting_, {});
   const auto status = host_.status(kControlGroup);
@@ -50,9 +52,13 @@ void HeartbeatRelay::send() {
   batch.set_relay(self_);
   batch.set_callers(callers_);
   call<pb::Heartbeats>(runtime_, status->leader, kRelay, batch, kTimeout,
-                       [this](const Result<pb::Heartbeats>& answer) {
+                       [this, applied = status->applied](const Result<pb::Heartbeats>& answer) {
                          if (!answer) return;
-                         beats_in_touch_ = kOutOfTouchLimit / raft::kBeat;
+                         owed_ = std::min(owed_, answer->applied());
+                         if (applied >= owed_)
+                           std::tie(owed_, beats_behind_) = std::pair(answer->applied(), 0);
+                         if (beats_behind_ < kMostBeatsBehind)
+                           beats_in_touch_ = kOutOfTouchLimit / raft::kBeat;
                          others_ = {{answer->relay(), {answer->callers(), runtime_.now()}}};
                        });
 }
@@ -62,7 +68,9 @@ Result<pb::Heartbeats> HeartbeatRelay::receive(const pb::Heartbeats& batch) {
   if (state == nullptr || !host_.leads(kControlGroup)) return fail(Code::kUnavailable, "it does not lead");
   roster_.hear(*state, batch, runtime_.now());
   others_[batch.relay()] = {batch.callers(), runtime_.now()};
-  return emptiest();
+  pb::Heartbeats answer = emptiest();
+  answer.set_applied(host_.status(kControlGroup)->applied);
+  return answer;
 }
 
 pb::Heartbeats HeartbeatRelay::emptiest() const {

@@ -14,8 +14,9 @@ class HeartbeatRelay {
   // A heartbeat that is lost on the way is not sent again: the next one is soon due.
   void pass_on(const pb::SyncRequest& request);
 
-  // Whether this replica leads, or has lately both heard the leader and been heard by it. It stays true
-  // through an election, which spares the cluster a rush of thousands of nodes looking for another replica.
+  // Whether this replica leads, or has lately both heard the leader and been heard by it, and keeps up. It
+  // stays true through an election, which spares the cluster a rush of thousands of nodes looking for another
+  // replica.
   bool in_touch() const;
 
   // Says how many nodes call this replica. Gives a replica that has far fewer, or "".
@@ -38,6 +39,8 @@ class HeartbeatRelay {
   pb::Heartbeats waiting_;  // Emptied many times a second, whether or not there is a leader.
   // It counts beats and reads no clock, so that waking from a stall of its own sends no caller away.
   int beats_in_touch_ = 0;
+  raft::Index owed_ = 0;  // The leader had applied this,
+  int beats_behind_ = 0;  // so long ago.
   size_t callers_ = 0;
   std::map<raft::Address, Load>
       others_;  // The leader hears of every relay, and a relay of the emptiest replica.

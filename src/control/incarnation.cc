@@ -24,6 +24,10 @@ constexpr uint64_t kEndUnknown = UINT64_MAX;
 
 // The settings say who belongs. A tap that they lack stays while a chain names it, and shows as down.
 Status replace_nodes(ClusterState& state, const pb::ApplySpecs& specs) {
+  std::set<std::string> edges;
+  for (const auto& [name, node] : state.nodes()) {
+    if (state.is_edge(state.work(name).host)) edges.insert(node.spec().host());
+  }
   for (const auto& [name, node] : std::map(state.nodes())) {
     const bool named = is_tap(node.spec().role()) && !state.work(name).chains.empty();
     if (!named) state.erase_node(name);
@@ -40,6 +44,7 @@ Status replace_nodes(ClusterState& state, const pb::ApplySpecs& specs) {
     }
     pb::NodeRecord node;
     *node.mutable_spec() = spec;
+    if (spec.role() == pb::NodeSpec::VERIFIER && edges.contains(spec.host())) node.set_had_taps_beside(true);
     state.put(std::move(node));
   }
   return {};

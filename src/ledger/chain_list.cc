@@ -69,6 +69,10 @@ ChainList::ChainList(ChainId id, pb::ChainHead head, const Layout& layout)
 
 void ChainList::append(const Step& step, Transaction& transaction) {
   raft::Batch& changes = transaction.changes;
+  // Also with no retention time, since one may be set later.
+  if (transaction.rules > 0 && has_open_verdicts() &&
+      transaction.meta.clock() - head_.window_opened() >= kLongestOpenWindow)
+    close_window(transaction);
   const bool opens_window = !has_open_verdicts();
   const uint64_t sealed = window_.end;
   const uint64_t incidents = transaction.meta.incidents();
@@ -192,7 +196,7 @@ void ChainList::close_window(Transaction& transaction) {
 
   // It is as old as its last verdict. The clock was then as old as its last tick, so the age counts from the
   // latest that the next may have shown.
-  const bool is_dated = transaction.rules > 0 && head_.has_indexed_from();
+  const bool is_dated = transaction.rules > 0 && head_.has_indexed_from() && window_.holds != 0;
   const Nanos closed_by = (is_dated ? head_.grew_at() : transaction.meta.clock()) + kLongestTick;
   for (Nanos& passed : *transaction.meta.mutable_expired_to()) passed = std::min(passed, closed_by);
   changes.put(RowKey(Table::kWindowAge) / closed_by / window_.end / id_, pack(window_));

@@ -11,6 +11,8 @@
 
 namespace cw::ledger {
 
+inline constexpr Nanos kLongestOpenWindow = 3600 * kSecond;
+
 // What one command reads and changes.
 struct Transaction {
   Rows rows;

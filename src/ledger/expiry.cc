@@ -8,8 +8,6 @@
 namespace cw::ledger {
 namespace {
 
-constexpr Nanos kLongestOpenWindow = 3600 * kSecond;
-
 // A tick's work is counted in rows changed, and takes ten or twenty milliseconds.
 constexpr size_t kRowsPerTick = 4'000;
 constexpr size_t kVerdictsPerRow = 16;

@@ -1,5 +1,6 @@
 #include "net/authority.h"
 
+#include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
@@ -146,6 +147,14 @@ Result<std::string> Authority::issue(const std::string& host) const {
   holder.set_host(host);
   holder.set_life(kDefaultCertificateLife);
   return issue(holder);
+}
+
+bool Authority::has_issued(const std::string& certificate_pem) const {
+  const std::unique_ptr<X509, decltype(&X509_free)> certificate(
+      PEM_read_bio_X509(reading(certificate_pem).get(), nullptr, nullptr, nullptr), X509_free);
+  const bool issued = certificate && X509_verify(certificate.get(), key_.get()) == 1;
+  ERR_clear_error();
+  return issued;
 }
 
 std::string Authority::sign(std::string_view text) const {

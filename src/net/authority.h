@@ -41,6 +41,8 @@ class Authority {
   // For a host that runs no node, and so passes no gate.
   Result<std::string> issue(const std::string& host) const;
 
+  bool has_issued(const std::string& certificate_pem) const;
+
   // For is_signed_by(). The text must be one that no certificate can begin with.
   std::string sign(std::string_view text) const;
 

@@ -138,7 +138,7 @@ class CurlClient final : public Client {
       const Status done = perform(transfer, silence);
       if (!done) addresses_.erase(url);
       transfer.take_head();
-      if (!done || transfer.response.status == 503) move_on();
+      if (!done || transfer.response.status >= 500) move_on();
       if (done) return std::move(transfer.response);
       long sent = 0;
       curl_easy_getinfo(easy.get(), CURLINFO_REQUEST_SIZE, &sent);

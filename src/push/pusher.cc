@@ -90,7 +90,7 @@ bool Pusher::is_own(const std::string& tenant, uint64_t destination) const {
 void Pusher::give_way() {
   const Nanos now = world_.runtime.now();
   for (const auto& [destination, lease] : leases_) {
-    if (lease.subscription == nullptr || lease.subscription->failures() == 0) continue;
+    if (lease.subscription == nullptr || !lease.subscription->is_stuck()) continue;
     Setback& setback = setbacks_[destination];
     if (now < setback.at + kGiveWayEvery) continue;
     setback.at = now;
@@ -117,7 +117,7 @@ void Pusher::take_share() {
     }
   }
   for (const auto& [id, ended] : former) {
-    if (ended.subscription != nullptr && ended.subscription->failures() > 0) ended.subscription->owe_report();
+    if (ended.subscription != nullptr && ended.subscription->is_stuck()) ended.subscription->owe_report();
     collect_progress(ended);
   }
 }

@@ -158,6 +158,7 @@ void Subscription::take(const News& news, const Receipt& receipt) {
                    ? "some of its incidents cannot be read: the ledger does not answer"
                    : error);
   failures_ = error.empty() ? 0 : failures_ + 1;
+  is_stuck_ = !error.empty() && receipt.delivered == 0;
   const auto look_ahead_if_slow = [&] {
     looks_ahead_ |= receipt.delivered > 0 && busy_from_ < now - kLongestInOrder;
     if (looks_ahead_ && !ahead_) ahead_ = progress.cursor();

@@ -53,7 +53,7 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   // A failure that is like the last is no news, but the next gateway needs what it has taught.
   void owe_report() { unsaved_ = true; }
 
-  int failures() const { return failures_; }
+  bool is_stuck() const { return is_stuck_; }  // Its last try failed, and delivered nothing.
 
   // False once another's progress has been saved in its place.
   bool follows(const pb::PushProgress& saved) const;
@@ -87,6 +87,7 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   bool looks_ahead_ = false;
   std::stop_source delivery_;
   int failures_ = 0;  // In a row.
+  bool is_stuck_ = false;
   bool unsaved_ = false;
 };
 

@@ -62,7 +62,8 @@ Status issue_with(const io::Authority& authority, const Settings& settings, Reis
     bool current = reissue != Reissue::kAuthority;
     for (const pb::NodeSpec& node : nodes) {
       const auto held = io::read_certificate(settings.data.identity(node.name()));
-      current = current && held && serves_as(*held, identity, now);
+      const auto pem = io::read_file(settings.data.identity(node.name()));
+      current = current && held && serves_as(*held, identity, now) && pem && authority.has_issued(*pem);
       if (held) identity.set_enrolment(std::max(identity.enrolment(), held->identity.enrolment()));
       // The machine that it leaves has the held enrolment, whatever the clocks say.
       if (held && least_enrolment == 0 &&

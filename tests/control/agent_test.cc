@@ -235,5 +235,30 @@ TEST(Agent, HoldsOneConnectionWhileGroupZeroHasNoLeader) {
   EXPECT_LT(fleet.time_until_in_step(10 * kSecond), 3 * kSecond);
 }
 
+TEST(Agent, N3242_LeavesAReplicaWhoseStateStandsStill) {
+  Started fleet({}, 3);
+  for (const std::string& ledger : fleet.ledgers()) {
+    if (ledger == fleet.leader()) continue;
+    fleet.process(ledger).set_disk_time(1000 * kSecond);
+    pb::ControlCommand large;
+    for (int n = 0; n < 10'000; ++n) {
+      pb::TenantSpec& tenant = *large.mutable_apply()->add_tenants();
+      tenant.set_name(fmt::format("{:060}", n));
+      tenant.set_token_hash(control::hash_token(tenant.name()));
+    }
+    for (int n = 0; n < 8; ++n) fleet.must(large);
+    for (const char* chain : {"chain-0", "chain-1", "chain-2"}) fleet.rotate_key(chain);
+    fleet.world().run_for(30 * kSecond);
+    for (ChainId chain = 1; chain <= 3; ++chain) {
+      const pb::Chain& settings = fleet.state()->chain(chain)->chain();
+      for (const std::string& tap : control::tap_names(settings))
+        EXPECT_EQ(fleet.agent(tap).directory().find_chain(chain)->chain().key(), settings.key()) << tap;
+    }
+    fleet.process(ledger).set_disk_time(kMillisecond);
+    fleet.process(ledger).restart();
+    fleet.world().run_for(20 * kSecond);
+  }
+}
+
 }  // namespace
 }  // namespace cw::fleet

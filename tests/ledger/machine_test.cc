@@ -170,5 +170,38 @@ TEST(Expiry, ALargeWindowGoesInManySmallTicksThroughRestarts) {
   EXPECT_EQ(ledger.store().size(), 2);
 }
 
+TEST_F(MachineTest, N3241_AFirstRetentionTimeErasesAQuietChainsOldVerdicts) {
+  set_time(kSecond, kSecond);
+  append({clean(0, 0)});
+  set_time(10'000 * kSecond, 10'000 * kSecond);
+  append({clean(0, 1)});
+  for (int i = 0; i < 2; ++i) tick(0, 100 * kSecond);
+  EXPECT_EQ(machine().chain(kChain).head().oldest_sequence(), 1);
+}
+
+TEST_F(MachineTest, N3245_ARestoresGapExpiresAfterAWindowThatAnEarlierReleaseClosed) {
+  constexpr uint64_t kStamp = 1'800'000'000'000'000;
+  set_time(kSecond, kSecond);
+  append({clean(0, 0)});
+  set_time(200 * kSecond, 200 * kSecond);
+  pb::LedgerCommand earlier;
+  earlier.set_format(kFormat);
+  earlier.mutable_tick()->set_retention(100 * kSecond);
+  *earlier.mutable_stamp() = machine().stamp(earlier, 200 * kSecond);
+  earlier.mutable_stamp()->clear_rules();
+  raft::Batch changes;
+  ASSERT_TRUE(machine().apply(earlier.SerializeAsString(), changes) && store().write(changes));
+  set_time(210 * kSecond, 210 * kSecond);
+  write(claim_command(2, kStamp));
+  uint64_t oldest = 0;
+  for (Nanos now = 211 * kSecond; now < 400 * kSecond; now += kSecond) {
+    set_time(now, now);
+    tick(0, 100 * kSecond);
+    ASSERT_GE(machine().chain(kChain).head().oldest_sequence(), oldest);
+    oldest = machine().chain(kChain).head().oldest_sequence();
+  }
+  EXPECT_GT(oldest, 0);
+}
+
 }  // namespace
 }  // namespace cw::ledger::test
