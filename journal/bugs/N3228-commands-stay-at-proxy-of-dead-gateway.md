@@ -1,6 +1,6 @@
 # N3228: While the proxy of a dead gateway answers 502, no command goes on to the next gateway, and a follower tells of nothing.
 
-Status: open
+Status: fixed
 Class: LATE
 
 **Found by.** A tester (a model), on the real programs of 73ce32a2. 518afbab has it too.
@@ -11,4 +11,6 @@ A follower whose stream was open at the kill did move on. In the control the pro
 
 **Cause.** Only read. `CurlClient::exchange` (net/http_client.cc) moves on only after a 503 or a broken connection. Its callers take any status from 500 for a passing fault, and ask the same URL again.
 
-**Test.** `tests/bugs/clients/commands_stay_at_proxy_of_dead_gateway.py`, which is expected to fail.
+**Test.** `tests/bugs/clients/commands_stay_at_proxy_of_dead_gateway.py`.
+
+**Fix.** The client moves on after any status from 500. The same script is now marked as fixed.

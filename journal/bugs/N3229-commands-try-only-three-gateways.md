@@ -1,6 +1,6 @@
 # N3229: `key` and its like give up after three gateways, though a fourth that they were given is sound.
 
-Status: open
+Status: fixed
 Class: LATE
 
 **Found by.** A tester (a model), on the real programs of 73ce32a2. 518afbab has it too.
@@ -10,4 +10,6 @@ Class: LATE
 
 **Cause.** Only read. `OperatorClient::exchange` has `kAttemptsToRead`, three, however many gateways there are. So `push`, `audit` and the operator's commands should do the same, as should three gateways that answer 503 because their zone is cut off.
 
-**Test.** `tests/bugs/clients/commands_try_only_three_gateways.py`, which is expected to fail.
+**Test.** `tests/bugs/clients/commands_try_only_three_gateways.py`.
+
+**Fix.** A read has a try for each gateway, and at least three. The same script is now marked as fixed.

@@ -1,6 +1,6 @@
 # N3241: A first retention time keeps a quiet chain's verdicts, however old, as long as its newest.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 73ce32a2.
@@ -12,4 +12,10 @@ In the run that was timed they went after 30 s. With `30d`, a verdict from a yea
 
 **Cause.** It is what [N2841](N2841-retention-keeps-old-verdicts.md) left. `expire` closes a window by age only while its chain has a retention time, so until then one window may span months. It is erased whole, by the age of its last verdict.
 
-**Test.** `tests/bugs/operator/retention_keeps_quiet_chains_old_verdicts.py`, which is expected to fail.
+**The earlier test.** `tests/bugs/operator/retention_keeps_quiet_chains_old_verdicts.py`.
+
+**Fix.** A verdict goes into a new window if the open one is an hour old, with or without a retention time.
+
+**Cost.** A chain that is kept for ever now has a window for each hour in which it has verdicts, as it would with any retention time. A window that an earlier release left open is still erased whole.
+
+**Test.** `MachineTest.N3241_*`, which we saw fail without the fix. The tester's script asked for a minute, where the promise is about an hour, so this replaces it.

@@ -1,6 +1,6 @@
 # N3242: Taps that sync through a ledger node whose disk hangs stop hearing of changes, and accept an expelled server past the 2 minutes.
 
-Status: open
+Status: fixed
 Class: SECURITY
 
 **Found by.** A tester (a model), on the real programs of 73ce32a2.
@@ -16,4 +16,9 @@ In another run two disks hung. Five of 12 witnesses had not heard after 137 s, n
 Each answer renews the tap's lease in `Agent::on_update`, and the tap never looks for another replica. By reading, verifiers are stranded in the same way, and so are the callers of any follower that lags while it hears its leader.
 Group 0's routine entries should fill the 4 MiB too, in a time that was not measured.
 
-**Test.** `tests/bugs/operator/hung_disk_hides_expulsion.py`, which is expected to fail. Its pull is empty, so it shows that the gate lets the call in, and reads no log.
+**The earlier test.** `tests/bugs/operator/hung_disk_hides_expulsion.py`. Its pull is empty, so it shows that the gate lets the call in, and reads no log.
+
+**Fix.** The leader's answer to a relay says how far it has applied. A follower that has not got that far 10 s later is out of touch, and sends its nodes to another replica.
+A shorter time would send them away in a large `apply`, which we did not measure.
+
+**Test.** `Agent.N3242_*`, in the simulator, which we saw fail without the fix. In the tester's script no witness took the expelled certificate any more, and it is gone.

@@ -1,6 +1,6 @@
 # N3244: A server that was out of the settings during `init --new-authority` gets a bundle with the former authority's certificate, and cannot join.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 73ce32a2.
@@ -12,4 +12,6 @@ In another run `openssl verify` refused the bundle's certificate against the bun
 
 **Cause.** `replace_authority` leaves the identities of unlisted nodes in the set-up folder, and `serves_as` does not ask who signed one. By reading, it lasts until that file is an eighth of its life old, which is 21 hours by default.
 
-**Test.** `tests/bugs/operator/relisted_server_gets_former_authority.py`, which is expected to fail.
+**Test.** `tests/bugs/operator/relisted_server_gets_former_authority.py`.
+
+**Fix.** A certificate is kept only if the present authority has signed it. The same script is now marked as fixed.

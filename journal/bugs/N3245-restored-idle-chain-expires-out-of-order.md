@@ -1,6 +1,6 @@
 # N3245: After a backup from 0.5.0 is restored, an idle chain's windows expire out of order, and a read by flow answers 503.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 73ce32a2.
@@ -15,4 +15,8 @@ With this release's own backup the read works (1 run). It is a regression: 518af
 **Cause.** By reading: 0.5.0 aged the window from when it closed. Since [N2841](N2841-retention-keeps-old-verdicts.md) the empty window of the restore's `skip_to` is aged from the chain's last verdict, which is earlier, so it is erased first.
 `erase_window` then sets `oldest_sequence` back, into the gap. It stays there until the chain's next window expires.
 
-**Test.** `tests/bugs/operator/restored_idle_chain_expires_out_of_order.py`. It needs a build of 27175e74, which CI lacks.
+**The earlier test.** `tests/bugs/operator/restored_idle_chain_expires_out_of_order.py`. It needs a build of 27175e74, which CI lacks.
+
+**Fix.** Only a window that holds verdicts is dated by its last. A restore's gap is dated by the restore, as it was before N2841.
+
+**Test.** `MachineTest.N3245_*`, which we saw fail without the fix. The tester's script passed, and is gone.

@@ -1,6 +1,7 @@
 
 #include "control/news.h"
 #include "control/protocol.h"
+#include "control/token.h"
 #include "lab/fleet/connection_count.h"
 #include "tests/control/fixture.h"
 

@@ -3,7 +3,7 @@
 With `--control` the proxy answers 503.
 """
 
-# Open: N3228
+# Fixed: N3228
 
 import contextlib
 import socket

@@ -3,7 +3,7 @@
 With `--control` only two are paused.
 """
 
-# Open: N3229
+# Fixed: N3229
 
 import time
 

@@ -3,9 +3,8 @@
 There are 14 gateways. With `--control` there is one.
 """
 
-# Open: N3230
+# Fixed: N3230
 # Needs: cores
-# Shows: by timing
 
 import time
 

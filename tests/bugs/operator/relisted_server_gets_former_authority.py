@@ -4,7 +4,7 @@ join.
 With `--control` it stays in the settings.
 """
 
-# Open: N3244
+# Fixed: N3244
 
 from fleet import CONTROL, main
 

@@ -4,7 +4,7 @@ chain, once the chain's own verifier and the spare are down.
 With `--control` there is no restore.
 """
 
-# Open: N3240
+# Fixed: N3240
 
 import time
 
