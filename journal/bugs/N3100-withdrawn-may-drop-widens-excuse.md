@@ -16,3 +16,5 @@ If it never had the permission, all were told (1 run). It is a regression: 518af
 **Cost.** A restart in those 3 s still counts as under `may_drop`.
 
 **Test.** `Leftovers.N3100_*` failed without the fix. The tester's script passed on the real programs (1 run).
+
+**Review of the tests,** by a second model. The new test has the deleted script's steps with fewer packets or as many, demands the exact findings, and is also run across a move.

@@ -16,3 +16,5 @@ If it never had the permission, all were told (1 run). It is a regression: 518af
 **Cost.** A blocked copy that comes out can cancel one later drop of its stream, as a lost one can.
 
 **Test.** `Leftovers.N3101_*` failed without the fix. The tester's script passed on the real programs (1 run).
+
+**Review of the tests,** by a second model. The new test has the deleted script's steps with fewer packets or as many, demands the exact findings, and is also run across a move.

@@ -16,3 +16,5 @@ With no new key all were counted (1 run). It is a regression: 518afbab counted a
 **Cost.** None. A packet that was lost before the key has no such name, which is [U16](U16-about-30-s-after-upgrade.md). That now lasts only as long as the packet may turn up.
 
 **Test.** `Leftovers.N3102_*` failed without the fix. The tester's script passed on the real programs (1 run).
+
+**Review of the tests,** by a second model. The new test has the deleted script's steps with fewer packets or as many, demands the exact findings, and is also run across a move.

@@ -15,3 +15,5 @@ The findings counted 8 packets (3 runs of 3). Without the last change they count
 **Cost.** Injections of that time are sequels.
 
 **Test.** `Leftovers.N3103_*` failed without the fix. The tester's script passed on the real programs (1 run).
+
+**Review of the tests,** by a second model. The new test has the deleted script's steps with fewer packets or as many, demands the exact findings, and is also run across a move.

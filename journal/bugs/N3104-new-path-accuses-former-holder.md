@@ -16,3 +16,5 @@ All ten were told as injected (3 runs of 3). So they were if it was withdrawn, a
 **Cost.** Up to 9 KB a function in that checkpoint. A held packet that comes out is a doubt. If names are missing, so is any new packet of that function, for the rest of their 33 s.
 
 **Test.** `Leftovers.N3104_*` failed without the fix. The tester's script passed on the real programs (1 run).
+
+**Review of the tests,** by a second model. The new test has the deleted script's steps with fewer packets or as many, demands the exact findings, and is also run across a move.

@@ -16,3 +16,5 @@ In longer runs they read `late_or_injected`, and a cut of that witness did the s
 **Cost.** One pass over its blocked packets for each new key.
 
 **Test.** `Leftovers.N3105_*` failed without the fix. The tester's script passed on the real programs (1 run).
+
+**Review of the tests,** by a second model. The new test has the deleted script's steps with fewer packets or as many, demands the exact findings, and is also run across a move.

@@ -19,3 +19,5 @@ We first gave the renaming's gap only to the late tap. A late exit's last packet
 **Cost.** The late tap's own hops are blind from 31.5 s after the key, where it was 36 s.
 
 **Test.** `AChangeOfKey.N3200_*` hid 5, 99 and 70 of 100 deeds without the fix. The tester's script passed on the real programs (1 run).
+
+**Review of the tests,** by a second model. The new test is stricter than the deleted script: a longer cut, at three taps, with three kinds of deed and none hidden.

@@ -1,6 +1,6 @@
-# N3241: A first retention time keeps a quiet chain's verdicts, however old, as long as its newest.
+# N3241: A first retention time keeps a quiet chain's verdicts from an earlier release, however old, as long as the newest of those.
 
-Status: fixed
+Status: open
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 73ce32a2.
@@ -19,3 +19,6 @@ In the run that was timed they went after 30 s. With `30d`, a verdict from a yea
 **Cost.** A chain that is kept for ever now has a window for each hour in which it has verdicts, as it would with any retention time. A window that an earlier release left open is still erased whole.
 
 **Test.** `MachineTest.N3241_*`, which we saw fail without the fix. The tester's script asked for a minute, where the promise is about an hour, so this replaces it.
+
+**Reopened** by a second model, from reading. The script was wrong to ask for a minute, since the format's page allows an hour, and the new test is right. But every window that 0.5.0 left open still spans all its months, so an upgraded cluster has the bug as it was found.
+That release has the time index, by which such a window could be cut. No test shows what is left.

@@ -22,3 +22,5 @@ Group 0's routine entries should fill the 4 MiB too, in a time that was not meas
 A shorter time would send them away in a large `apply`, which we did not measure.
 
 **Test.** `Agent.N3242_*`, in the simulator, which we saw fail without the fix. In the tester's script no witness took the expelled certificate any more, and it is gone.
+
+**Review of the tests,** by a second model. The new test hangs each follower in turn under the same load, and demands within 30 s the news that the script allowed 2 minutes for. It checks a new key and not an expulsion, but both come by the same sync.

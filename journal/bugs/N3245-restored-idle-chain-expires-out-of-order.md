@@ -20,3 +20,5 @@ With this release's own backup the read works (1 run). It is a regression: 518af
 **Fix.** Only a window that holds verdicts is dated by its last. A restore's gap is dated by the restore, as it was before N2841.
 
 **Test.** `MachineTest.N3245_*`, which we saw fail without the fix. The tester's script passed, and is gone.
+
+**Review of the tests,** by a second model. The deleted script never ran in CI. The new test plays the earlier release's tick, and asserts the cause: `oldest_sequence` never goes back.

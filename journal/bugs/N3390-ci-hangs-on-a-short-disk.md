@@ -14,3 +14,5 @@ On a small disk that was nearly full it hung just so, and nine other `Access` te
 **Fix.** The sanitized programs are linked without PIE, with compressed debug sections, and from thin archives. The test stops at the first `unavailable`, and prints its cause. The manual gives the room that the tests need.
 
 **Test.** On the same small disk the test now fails in 61 s, with "the disks of group 1 have no room for verdicts".
+
+**Review of the tests,** by a second model. The test is stricter: every assertion stays, and a write that is unavailable for 60 s now fails it.
