@@ -1,6 +1,6 @@
 # K10: In capture files, what a link does to all its traffic's padding or trailers reads clean, and is only named as `not judged`.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** It was a stated limit of release 9bb1a7a.
@@ -38,3 +38,10 @@ On d532ee2e a link that moved all of 1,000 packets to the lowest class of servic
 
 **Reopened** by a second model, from reading. Marks, tags and long routes are mended, and the older tests are as strict with their declarations. But the last review let only a router's TTL and addresses pass undeclared. A link that adds a trailer to every frame, or rewrites the padding, is found and still reads clean. A word for those in `--link-changes` would mend it. No test shows what is left.
 It was found as: "In capture files, what a link does to all its traffic's TTLs, marks or tags reads clean, and is only named as `not judged`."
+
+**Third fix.** A link that gives frames new bytes after their packets needs `--link-changes trailers`, inside a mirror and in merged frames too. Zero padding and a right check sequence need no word. Nor does taking a trailer or padding off, as every router does.
+A trailer of zeros was not seen at all, even on one packet, and now counts.
+
+**Its cost.** A capture to which a packet broker adds trailers needs the word.
+
+**Its test.** `Around.K10_NorMay*` fails without the fix. The older tests of habits declare all four words.

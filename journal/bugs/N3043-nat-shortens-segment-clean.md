@@ -1,6 +1,6 @@
 # N3043: In capture files, a NAT that may drop can cut the end off a TCP segment, and its block is clean.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 74e59a0b.
@@ -10,4 +10,11 @@ Its block was clean, and `verify` exited 0 (3 runs of 3). Without `nat` it is `m
 
 **Cause.** We only read it. In files any function's ties allow cuts, so the short segment is a piece. The rest never comes, and the packet counts as blocked. `Reconciler::settle` has the rule, but sees only pieces that were not tied.
 
-**Test.** `tests/bugs/captures/nat_shortens_segment_clean.py` is expected to fail, and passes with `--control`.
+**Fix.** If a function may drop and may not normalize, a tied piece waits for the rest of its frame. If that never leaves, the block is unknown. It is `modify` if the frame cannot have been several, and the function's output shows no merging.
+A normalizer may cut, and then drop a piece, so nothing changes for it.
+
+**A wrong turn.** We first accused unless the frame was over 1,500 bytes. Of 900 random honest chains with merged captures, that accused 5 more. [N3321](N3321-short-merged-frame.md) is the same mistake in the older rule.
+
+**Cost.** A block is unknown if a NAT's policy drops a part of a frame that a capture holds merged, as it already was for other functions. That is 29 of 3,600 such chains.
+
+**Test.** `MergedDeeds.N3043_*` fails without the fix. The script that first showed the bug passes.

@@ -1,6 +1,6 @@
 # N3044: In capture files, a function can move a frame to another VLAN if the tunnel that carries it has a tag too.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 74e59a0b.
@@ -10,4 +10,8 @@ One inner frame went from VLAN 30 to 40 without `retag`, and its block was clean
 
 **Cause.** `is_odd_around` looks at the inner tags only if the outer frame has none.
 
-**Test.** `tests/bugs/captures/vlan_moved_inside_tagged_tunnel_clean.py` is expected to fail, and passes with `--control`.
+**Fix.** A frame's place holds the tags of both the tunnel and the frame inside. The type of a tag is read inside a tunnel or a mirror too.
+
+**Cost.** None known.
+
+**Test.** `Around.N3044_*` fails without the fix. The script that first showed the bug passes.

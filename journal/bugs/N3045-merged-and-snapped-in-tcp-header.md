@@ -1,6 +1,6 @@
 # N3045: An honest link is accused if its capture is merged, and snapped inside the TCP header.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 74e59a0b.
@@ -9,4 +9,9 @@ Class: WRONG
 
 **Cause.** We only read it. `Recut` takes no frame that lacks a part of its TCP header, and `verify` refuses a capture only if it is snapped inside the IP header.
 
-**Test.** `tests/bugs/captures/merged_and_snapped_in_tcp_header_accused.py` is expected to fail, and passes with `--control`.
+**Fix.** Without the whole fixed header no cut can be checked, and UDP had the same fault. `verify` now stops with the cause if a capture is snapped inside TCP or UDP headers, and it and another capture each have more such packets of some size. Recutting always gives that. A drop alone does not, and is still told.
+We did not tile frames by a part of the header: under 13 bytes nothing says where the payload begins.
+
+**Cost.** Such a capture is refused too if a link both drops and injects, in different sizes. It never had a clean block.
+
+**Test.** `Captured.N3045_*` fails without the fix. The script that first showed the bug passes.

@@ -1,6 +1,6 @@
 # N3046: A live function with no `retag` can move frames to any VLAN in which one copy of them entered, and they read clean.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 74e59a0b.
@@ -10,4 +10,9 @@ No block was unknown or tampered (2 runs of 2). Nor was one when pairs entered i
 
 **Cause.** `VlanWatch` keeps the places in which a digest entered, with no count for each. An exit uses none of them up, and a blocked copy keeps the list alive.
 
-**Test.** `tests/finds/history/copies_move_to_blocked_copys_vlan.py` is expected to fail, and passes with `--control`.
+**Fix.** Each copy that enters in a VLAN lets one leave there. One that was blocked is given up when another comes 4 s later. A packet that had entered in 16 places could leave in any, and that rule is gone too.
+Only a packet whose copies all entered in one place teaches a function's choice, since an exit may be put down to the wrong copy.
+
+**Cost.** One allocation for each frame of a chain that has tags, which we did not time. With copies inside in over 128 places at once, the oldest are `unchecked_change`.
+
+**Test.** `Unchecked.N3046_EachCopy*` fails without the fix. `N3046_CopiesThatChangePlaces*` guards the fix, and passed before too. The script that first showed the bug passed on the fixed programs, and is removed.

@@ -180,6 +180,15 @@ Status CaptureSet::survey_all(CaptureInput& first, std::vector<CaptureInput>& ca
       return alike;
     compared = std::min(compared, (*own)->shortest_snapped);
   }
+  for (const auto& [name, survey] : surveys_) {
+    for (const auto& [other_name, other] : surveys_) {
+      if (!survey.may_hide_recutting_of(other)) continue;
+      return fail(Code::kInvalid,
+                  "{} cuts frames inside their TCP or UDP header, and {} has such packets in other sizes, as "
+                  "if they were merged or split; capture with a larger snap length",
+                  name, other_name);
+    }
+  }
   return {};
 }
 

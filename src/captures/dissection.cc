@@ -2,6 +2,7 @@
 
 #include <zlib.h>
 
+#include "captures/labels.h"
 #include "packet/enveloper.h"
 #include "packet/service_header.h"
 #include "packet/vxlan.h"
@@ -117,6 +118,7 @@ Dissected::Dissected(const packet::CapturedFrame& frame, const packet::Digester&
   // Netfilter's log and a switch's mirror cut a packet before it is captured, and some tools lose its wire
   // size.
   bool cut_by_copying = frame.link == Link::kNflog;
+  auto crossed = layers.begin();  // The outermost that was on the link, and not made by a mirror.
   for (auto layer = layers.begin(); layer + 1 != layers.end(); ++layer) {
     const Wrap wrap = wrap_around(*layer);
     if (wrap == Wrap::kLink) continue;
@@ -124,6 +126,7 @@ Dissected::Dissected(const packet::CapturedFrame& frame, const packet::Digester&
     wrapping = hash_of(wrapping, wraps.back());
     cut_by_copying |= wrap == Wrap::kMirror;
     if (wrap != Wrap::kMirror && tunnels.empty()) outer = *layer;
+    if (wrap == Wrap::kMirror && tunnels.empty()) crossed = layer + 1;
     const Tunnel tunnel =
         tunnel_of({&*layer, &*std::find_if(layer + 1, layers.end() - 1, is_ip) + 1}, digester);
     if (wrap == Wrap::kMirror) {
@@ -137,7 +140,16 @@ Dissected::Dissected(const packet::CapturedFrame& frame, const packet::Digester&
     const Bytes rest = packet::trailer_of(sent, first);
     trailer_size = rest.size();
     trailer = hash_bytes(rest);
+    if (crossed != layers.begin() && !outer.body.empty() && crossed->link_source != nullptr) {
+      const Bytes mirrored(crossed->link_source - packet::kLinkAddressSize,
+                           std::to_address((crossed - 1)->body.end()));
+      const Bytes whole = without_check_sequence(mirrored);
+      const Bytes more = whole.end() < outer.body.end() ? Bytes() : packet::trailer_of(whole, outer);
+      trailer_size += more.size();
+      if (!more.empty()) trailer = rest.empty() ? hash_bytes(more) : hash_of(trailer, hash_bytes(more));
+    }
   }
+  labels = hash_labels({crossed, layers.end()}, crossed != layers.begin() || frame.link == Link::kEthernet);
 
   const bool ends_early = frame.wire_size > bytes.size() || frame.fills_snap_length;
   snapped = (ends_early && (ends_inside(inner) || outer.cut)) || (cut_by_copying && inner.cut) ||
@@ -183,6 +195,11 @@ void Dissected::mend_length(packet::Layers& layers, Link link) {
     return;
   }
   layers = {packet::parse(bytes, link)};
+}
+
+Bytes Dissected::frame_of(const Parsed& layer) const {
+  const bool is_inside = layer.link_source != nullptr && layer.link_source - bytes.data() > ptrdiff_t{packet::kIpv4Size};
+  return Bytes(bytes).subspan(is_inside ? layer.link_source - packet::kLinkAddressSize - bytes.data() : 0);
 }
 
 Dissected Dissected::cut_out(uint32_t from, uint32_t size, uint16_t id_steps,

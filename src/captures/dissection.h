@@ -35,6 +35,9 @@ struct Dissected {
   // The digest of the innermost packet's first `size` bytes.
   Digest digest_of_first(size_t size, const packet::Digester& digester) const;
 
+  // The bytes from the start of that layer's frame on: the one inside a tunnel or mirror, or else the captured.
+  Bytes frame_of(const packet::Parsed& layer) const;
+
   // So many bytes of a merged frame's TCP or UDP payload, as the packet that an offload would cut from it.
   // That is likeliest to have the frame's IPv4 id plus `id_steps`.
   Dissected cut_out(uint32_t from, uint32_t size, uint16_t id_steps, const packet::Digester& digester) const;
@@ -60,7 +63,9 @@ struct Dissected {
   uint64_t tail = 0;
   bool partial = false;  // The tail was more segments, left for an offload, and `inner` now includes it.
 
-  // Of all that follows the outermost packet, but for zero padding and a check sequence.
+  uint32_t labels = 0;  // See hash_labels().
+
+  // Of all that follows the outermost packet, and the one in its mirror, but for zero padding and a check sequence.
   uint32_t trailer_size = 0;
   uint64_t trailer = 0;  // A hash.
 

@@ -78,6 +78,7 @@ struct Original {
     uint32_t size = 0;  // Of all that packet's.
   };
   std::vector<Part> parts;
+  size_t cut_at = 0;  // A point that has tied a piece of it, which goes on as an Original of its own.
 
   // As later points had it, for the other ends of their links; and what differed, until it is passed on.
   std::vector<std::pair<size_t, Uncovered>> uncovered;
@@ -91,6 +92,7 @@ struct Original {
   std::vector<Arrival> arrivals;
 
   bool awaited_at(size_t later) const { return point < later && (taken >> later & 1) == 0; }
+  bool is_cut_before(size_t later) const { return cut_at != 0 && cut_at < later; }
   bool may_be_divided() const { return !members.empty() && covers.empty(); }
   Cover* cover_at(size_t at) {
     const auto found = std::ranges::find(covers, at, &Cover::point);

@@ -132,6 +132,7 @@ bool Reconciler::step() {
   lost_ += frame.lost_before;
   all_lost_ += frame.lost_before;
 
+  if (is_tied) await_rest(tied, frame);
   if (Original* original = found.whole) {
     // It has come whole, so the pieces of it that came before were extra.
     if (const Original::Cover* cover = original->cover_at(place_.point); cover != nullptr && !cover->told)
@@ -280,12 +281,12 @@ Original* Reconciler::find_in_another_form(const Dissected& frame) const {
 
 // Of several copies: the one on time, in the same VLAN if there is one; else the first that has not been
 // overtaken, else the last that has.
-Original* Reconciler::find_same(const Dissected& frame) const {
+Original* Reconciler::find_same(const Dissected& frame, bool uncut) const {
   const std::span<Original* const> like = originals_.like(frame);
   bool any_vlan = true;
   const auto fits = [&](const Original* original) {
     return (any_vlan || original->packet.inner.connection.vlans == frame.inner.connection.vlans) &&
-           original->awaited_at(place_.point) && same_packet(frame, original->packet) &&
+           original->awaited_at(place_.point) && !(uncut && original->is_cut_before(place_.point)) && same_packet(frame, original->packet) &&
            fit(frame, *original, true) != Likeness::kChanged;
   };
   const auto from = [&](Nanos time) { return std::ranges::lower_bound(like, time, {}, &Original::time); };

@@ -62,6 +62,10 @@ class Reconciler {
     uint64_t place = 0;  // Counts all of `ready_` since the start.
     Nanos clock = 0;
     uint64_t lost = 0;  // `all_lost_` before it.
+
+    // Set if it is a frame inside the function, whose pieces are tied: a packet that it holds.
+    const Original* held = nullptr;
+    bool accuses_next = false;  // The packet in the next place is a piece of it, and of nothing else.
   };
 
   // This capture and an earlier one, each with the wraps that the other does not have.
@@ -145,11 +149,15 @@ class Reconciler {
   void settle_begun();
   const Original::Cover* cover_before(Original& original);
   std::optional<CapturedPacket> settle(const Begun& begun);
+  void await_rest(const packet::Interior::Tie& tie, const Dissected& frame);
+  std::optional<CapturedPacket> settle_tied(const Begun& begun);
+  bool may_be_several(const Original& given) const;
+  bool may_have_missed(const Begun& begun) const;
   packet::Digested pass_left_over(const Dissected& frame, size_t part);
   std::shared_ptr<Original> add_original(Dissected frame);
 
   Original* find(const Dissected& frame) const;
-  Original* find_same(const Dissected& frame) const;
+  Original* find_same(const Dissected& frame, bool uncut = false) const;
   Original* find_in_another_form(const Dissected& frame) const;
   bool same_packet(const Dissected& frame, const Dissected& original) const;
   void note_health(const Dissected& frame, const Original& original, Offloads::Cut cut,

@@ -15,6 +15,15 @@ bool any_of_both(const auto& ours, const auto& theirs, const auto& holds) {
   return false;
 }
 
+// The tags inside a tunnel count too. They stand for the tunnel's own, if it has none.
+packet::KeptVlans::Place place_of(const Dissected& frame) {
+  using Place = packet::KeptVlans::Place;
+  Place place = Place::of(frame.frame_of(frame.outer), frame.outer);
+  if (!frame.tunnels.empty())
+    place.vlans |= Place::of(frame.frame_of(frame.inner), frame.inner).vlans << (place.vlans != 0 ? 32 : 0);
+  return place;
+}
+
 // No offload fills in a mirror's checksums.
 bool is_killed(const Tunnel& ours, const Tunnel& theirs) {
   const auto is_spoilt = [&](Vitals::Field field) {
@@ -110,11 +119,6 @@ void Reconciler::tie_tunnel(const Dissected& frame, const packet::Interior::Pack
 // Whether the function before this point has given the frame a VLAN or a trailer that it may not. A switch in
 // front of the capture may have done either, so that is only a doubt.
 bool Reconciler::is_odd_around(const Dissected& frame, Original& original) {
-  const auto place_of = [](const Dissected& each) {
-    packet::KeptVlans::Place place = packet::KeptVlans::Place::of(each.bytes, each.outer);
-    if (place.vlans == Vlans{}) place.vlans = each.inner.connection.vlans;
-    return place;
-  };
   packet::KeptVlans::Place entry = place_of(original.packet);
   if (!place_.after_function) {
     if (!place_.is_exit && (frame.trailer != original.packet.trailer || place_of(frame) != entry))
@@ -128,8 +132,8 @@ bool Reconciler::is_odd_around(const Dissected& frame, Original& original) {
   for (const Original::Arrival& arrival : original.arrivals) {
     if (arrival.point + 1 == place_.point) entry = arrival.place;
   }
-  return !kept_vlans_.admit(std::array{entry}, place_of(frame), hash_of(frame.tag, frame.vantage),
-                            (place_.extras & kRetag) != 0, frame.clock) ||
+  return !kept_vlans_.admit(entry, {place_of(frame), hash_of(frame.tag, frame.vantage),
+                                    (place_.extras & kRetag) != 0, frame.clock}) ||
          has_own_trailer(frame, original);
 }
 

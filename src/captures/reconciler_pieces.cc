@@ -90,6 +90,13 @@ Reconciler::Match Reconciler::match(const Dissected& frame) {
     };
     return std::ranges::any_of(pieces, divides) ? match(frame) : Match{nullptr, std::move(pieces)};
   }
+  // The pieces that a function has let out come before the packet that they were cut from.
+  if (whole->is_cut_before(place_.point)) {
+    if (Original* piece = find_same(frame, true)) return {piece};
+    std::vector<Piece> pieces = pieces_of(frame);
+    const auto is_uncut = [&](const Piece& piece) { return !piece.is_strange() && !piece.original->is_cut_before(place_.point); };
+    if (!pieces.empty() && std::ranges::all_of(pieces, is_uncut)) return {nullptr, std::move(pieces)};
+  }
   const Whereabouts where = whereabouts_of(frame);
   const bool is_plain = !reconciles_ && where.place_of(whole->time) == Whereabouts::Place::kOnTime;
   if (is_plain || frame.inner.connection.proto != packet::kTcp) return {whole};
@@ -151,11 +158,53 @@ void Reconciler::take_pieces(Dissected frame, const std::vector<Piece>& pieces) 
 void Reconciler::settle_begun() {
   for (; !begun_.empty(); begun_.pop_front()) {
     const Begun& begun = begun_.front();
-    if (begun.original->awaited_at(place_.point) && !ended_ && ready_.size() < kMaxWaitingBehind &&
+    const bool awaited = begun.held != nullptr ? !is_gone(*begun.original) : begun.original->awaited_at(place_.point);
+    if (awaited && !ended_ && ready_.size() < kMaxWaitingBehind &&
         reached_ <= begun.original->time + kOvertakenLimit)
       return;
-    ready_[begun.place - given_] = settle(begun);
+    ready_[begun.place - given_] = begun.held != nullptr ? settle_tied(begun) : settle(begun);
   }
+}
+
+// Only a normalizer may cut. Any other function's pieces are an offload's, which lets all of them out.
+void Reconciler::await_rest(const packet::Interior::Tie& tie, const Dissected& frame) {
+  if (!place_.may_drop || (place_.allowed & kNormalize) != 0) return;
+  // Segments that were sent again and then merged may seem a piece of a blocked one.
+  const bool merges = survey_.merges_segments || most_merged_ > 1;
+  for (const packet::Interior::Packet* entered : tie.unfinished) {
+    const std::shared_ptr<Original>& given = Given::of(*entered).original;
+    if (given->cut_at == place_.point) continue;
+    const auto await = [&](const Original& held) {
+      begun_.push_back({given, given_ + ready_.size(), clock_, all_lost_ - frame.lost_before, &held});
+      ready_.emplace_back();
+    };
+    if (given->parts.empty()) await(*given);
+    for (const Original::Part& part : given->parts) await(*part.of);
+    begun_.back().accuses_next = tie.entered.empty() && tie.unfinished.size() == 1 && !may_be_several(*given) && !merges;
+  }
+}
+
+// If the rest never left, that must not pass for a policy.
+std::optional<CapturedPacket> Reconciler::settle_tied(const Begun& begun) {
+  if (is_gone(*begun.original)) return std::nullopt;
+  if (begun.accuses_next && !may_have_missed(begun)) {
+    CapturedPacket& piece = *ready_[begun.place + 1 - given_];
+    piece.tie = packet::TieKind::kUnknown;
+    piece.unfinished.clear();
+  }
+  CapturedPacket doubt{.digested = begun.held->packet.identity, .clock = begun.clock, .doubtful = true, .only_doubt = true};
+  doubt.part_of = std::exchange(doubt.digested.digest, other_than(doubt.digested.digest, 0));
+  return doubt;
+}
+
+// Whether the function may have been given its bytes in several frames, however short it is.
+bool Reconciler::may_be_several(const Original& given) const {
+  return looks_merged(given.packet) || (given.packet.inner.connection.proto == packet::kTcp &&
+                                        (reference_.merges_segments || !given.of_reference || !given.merged.empty()));
+}
+
+bool Reconciler::may_have_missed(const Begun& begun) const {
+  return survey_.gaps.lost != 0 || all_lost_ != begun.lost || (ended_ && survey_.gaps.cut_off);
 }
 
 // What the point before has of the original, once it has settled that.
@@ -179,7 +228,7 @@ std::optional<CapturedPacket> Reconciler::settle(const Begun& begun) {
   const Cover* before = prompt ? nullptr : cover_before(original);
   Cover& ours = *original.cover_at(place_.point);
   ours.settled = true;
-  ours.lossy = survey_.gaps.lost != 0 || all_lost_ != begun.lost || (ended_ && survey_.gaps.cut_off);
+  ours.lossy = may_have_missed(begun);
 
   CapturedPacket part{.digested = original.packet.identity, .clock = begun.clock};
   const auto tell = [&](Cover::Told told, bool doubtful) {
@@ -208,7 +257,7 @@ std::optional<CapturedPacket> Reconciler::settle(const Begun& begun) {
   }
   // The function may drop any of the frames that it was given, and a merged one may stand for several.
   const bool dropped_frames = before != nullptr && keeps_frames_whole(*before, ours);
-  if (dropped_frames || looks_merged(original.packet)) part.tie = packet::TieKind::kPiece;
+  if (dropped_frames || may_be_several(original)) part.tie = packet::TieKind::kPiece;
   return tell(as_new, !dropped_frames);
 }
 

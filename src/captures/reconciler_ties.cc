@@ -361,7 +361,7 @@ bool Reconciler::cut_first_frame() {
 
 // Whether it is a frame that left as it entered, of packets that the function has not changed.
 bool Reconciler::is_only_recut(const Interior::Tie& tie) const {
-  if (tie.kind != TieKind::kSame || tie.entered.empty()) return false;
+  if (tie.kind != TieKind::kSame || tie.entered.empty() || (place_.allowed & kNormalize) != 0) return false;
   const std::vector<Original::Part>& parts = original_of(*tie.entered.front()).parts;
   return !parts.empty() && std::ranges::none_of(parts, [&](const Original::Part& part) {
     const Original::Cover* cover = part.of->cover_at(place_.point);
@@ -481,8 +481,10 @@ void Reconciler::note_unfinished(const Interior::Tie& tie) {
   std::optional<CapturedPacket>& passed = ready_.back();
   for (const Interior::Packet* entered : tie.unfinished) {
     const std::vector<Original::Part>& parts = original_of(*entered).parts;
+    original_of(*entered).cut_at = place_.point;
     if (parts.empty()) passed->unfinished.push_back(original_of(*entered).packet.identity.digest);
     for (const Original::Part& part : parts) {
+      part.of->cut_at = place_.point;
       if (part.of->awaited_at(place_.point)) passed->unfinished.push_back(part.of->packet.identity.digest);
     }
   }

@@ -131,11 +131,17 @@ void Survey::note(const packet::CapturedFrame& captured, const Dissected& frame)
   }
   offloads.note(frame);
   note_segment(frame);
+  merges_segments |= frame.inner.connection.proto == packet::kTcp && is_oversized(frame.inner);
   if (frame.inner.connection.family != 0) ip_bytes_ += stated_size(frame.inner);
   if (frame.inner.connection.proto == packet::kUdp && !frame.inner.fragment) {
     ++all_datagrams_;
     ++datagrams_[stated_size(frame.inner)];
     if (looks_merged(frame)) ++merged_datagrams_[stated_size(frame.inner)];
+  }
+  if (const uint8_t proto = frame.inner.connection.proto;
+      (proto == packet::kTcp || proto == packet::kUdp) && !frame.inner.fragment) {
+    ++sizes_[proto][stated_size(frame.inner)];
+    if (frame.snapped && frame.inner.cut && frame.inner.checksum == 0) headless_.insert(proto);
   }
   wrappings.note(frame);
   Longest* longest =
@@ -250,6 +256,17 @@ bool Survey::may_hold_parts_of(const Survey& merged, bool lacks_some) const {
   };
   return (lacks_some || all_datagrams_ > merged.all_datagrams_) &&
          std::ranges::any_of(datagrams_, may_be_part);
+}
+
+bool Survey::may_hide_recutting_of(const Survey& other) const {
+  const auto has_more = [](const Counts& ours, const Counts& theirs) {
+    return std::ranges::any_of(ours, [&](const auto& each) { return each.second > value_of(theirs, each.first); });
+  };
+  return std::ranges::any_of(headless_, [&](uint8_t proto) {
+    const auto theirs = other.sizes_.find(proto);
+    return theirs != other.sizes_.end() && has_more(sizes_.at(proto), theirs->second) &&
+           has_more(theirs->second, sizes_.at(proto));
+  });
 }
 
 bool Survey::may_hold(const Dissected& frame) const {

@@ -42,6 +42,10 @@ class Survey {
   // parts. It then has more datagrams in all, unless it `lacks_some`.
   bool may_hold_parts_of(const Survey& merged, bool lacks_some) const;
 
+  // Whether this is snapped before the ends of TCP or UDP headers that it needs to tell cutting and joining,
+  // and each of the two has more such packets of some size.
+  bool may_hide_recutting_of(const Survey& other) const;
+
   // False only for a UDP datagram of a size that the capture has none of.
   bool may_hold(const Dissected& frame) const;
 
@@ -92,6 +96,7 @@ class Survey {
   std::set<size_t> opaque_sizes;  // How much it kept of the outermost packet of opaque frames.
   std::set<int> unknown_link_types;
   bool cooked_v1 = false;
+  bool merges_segments = false;  // Some TCP frame is too long for a wire, so shorter ones may be merged too.
   uint64_t tails = 0;
   uint64_t uncovered_sum = 0;  // Equal in two captures if each packet has the same Uncovered parts in both.
   uint64_t cut_twice = 0;      // TCP segments that it also holds, from another vantage, at another length.
@@ -135,6 +140,8 @@ class Survey {
   Counts ttls_;                                                 // By addresses and TTL.
   Counts datagrams_;                                            // By size.
   Counts merged_datagrams_;
+  std::map<uint8_t, Counts> sizes_;  // By protocol, for TCP and UDP.
+  std::set<uint8_t> headless_;       // Those of the two whose headers are snapped.
   uint64_t all_datagrams_ = 0;
   uint64_t ip_bytes_ = 0;
   boost::unordered_flat_map<uint64_t, Longest> longest_;

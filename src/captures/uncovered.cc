@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/stages.h"
+#include "captures/labels.h"
 #include "packet/bytes.h"
 
 namespace cw::verify {
@@ -33,15 +34,20 @@ constexpr std::array<std::string_view, kTrailer + 1> kChanges = {"another TTL",
 constexpr std::string_view kLongRoutes = "ttl";
 constexpr std::string_view kMarks = "marks";
 constexpr std::string_view kTags = "tags";
+constexpr std::string_view kTrailers = "trailers";
 
-// As on a live chain's routed link, a few routers and their addresses need no more saying.
+// As on a live chain's routed link, a few routers and their addresses need no more saying. They may also take off
+// what follows the packet.
 std::string_view needed_for(size_t field, const Uncovered& before, const Uncovered& after) {
   if (field <= kTunnelTtl) {
     const auto [low, high] = std::minmax(*before.values[field], *after.values[field]);
     return high - low > kMostRouters ? kLongRoutes : "";
   }
   if (field <= kTunnelClass) return kMarks;
-  return field == kVlans || (field == kHeaders && before.labels != after.labels) ? kTags : "";
+  if (field >= kPadding) return after.ending != 0 && after.ending != before.ending ? kTrailers : "";
+  // With the same tags, the VLANs differ only in whether a tunnel is around them.
+  if (field == kVlans) return before.labels != after.labels || after.labels == 0 ? kTags : "";
+  return field == kHeaders && before.labels != after.labels ? kTags : "";
 }
 
 // What is counted of the choices that a link makes. A split is one more choice for a host that had one.
@@ -61,9 +67,6 @@ uint64_t key_in(Tag connection, uint64_t key) { return uint64_t{connection * 0x9
 
 // Manifests hold these hashes, so they may never change.
 uint32_t hash_bytes(Bytes bytes) { return crc32_z(0, bytes.data(), bytes.size()); }
-uint32_t hash_more(uint32_t hash, uint32_t word) {
-  return crc32_z(hash, reinterpret_cast<const Bytef*>(&word), sizeof word);
-}
 
 // A capture before the card has no padding, and one after it has zeros.
 uint32_t hash_but_zeros(Bytes bytes) {
@@ -73,25 +76,6 @@ uint32_t hash_but_zeros(Bytes bytes) {
 
 uint32_t traffic_class(const packet::Parsed& packet) {
   return packet.connection.family == 4 ? packet.body[1] : packet::load_be16(packet.body.data()) >> 4 & 0xff;
-}
-
-// Of an Ethernet header: its VLAN tags with their priorities, its MPLS labels and its PPPoE session.
-uint32_t hash_labels(Bytes header) {
-  uint32_t hash = 0;
-  for (size_t at = 2 * packet::kLinkAddressSize; at + 4 <= header.size(); at += 4) {
-    const uint16_t type = packet::load_be16(&header[at]);
-    if (type == 0x8847 || type == 0x8848) {
-      for (at += 2; at + 4 <= header.size(); at += 4) {
-        hash = hash_more(hash, packet::load_be32(&header[at]) >> 8);
-        if ((header[at + 2] & 1) != 0) break;
-      }
-    } else if (type == 0x8864 && at + 6 <= header.size()) {
-      hash = hash_more(hash, packet::load_be16(&header[at + 4]));
-    }
-    if (type != 0x8100 && type != 0x88a8 && type != 0x9100) break;
-    hash = hash_more(hash, packet::load_be32(&header[at]));
-  }
-  return hash;
 }
 
 Uncovered::Rest divide(Bytes rest, size_t size, size_t least) {
@@ -143,12 +127,13 @@ Uncovered Uncovered::of(const Dissected& frame, bool whole) {
   values[kSender] = values[kReceiver] = hash_more(hash_more(0, parts.sender), parts.receiver);
   parts.source = hash_of(frame.outer.connection.src);
   parts.destination = hash_of(frame.outer.connection.dest);
+  parts.labels = frame.labels;
+  if (frame.trailer_size != 0 && !frame.snapped) parts.ending = frame.trailer;
 
   const Bytes body = frame.outer.body;
   if (!whole || frame.snapped || body.empty()) return parts;
   const size_t start = body.data() - bytes.data();
   const Bytes rest = bytes.subspan(start + body.size());
-  parts.labels = hash_labels(bytes.first(has_receiver ? start : 0));
   values[kHeaders] = hash_bytes(bytes.first(start));
   parts.rests = {divide(rest, body.size(), kLeastBody), divide(rest, start + body.size(), kLeastFrame)};
   return parts;
@@ -157,16 +142,16 @@ Uncovered Uncovered::of(const Dissected& frame, bool whole) {
 uint32_t Uncovered::hash_of_address(Bytes address) { return hash_bytes(address); }
 
 uint64_t Uncovered::hash() const {
-  return hash_of(values, rests ? hash_of(rests->front().padding, rests->front().trailer) : 0);
+  return hash_of(values, labels, ending, rests ? hash_of(rests->front().padding, rests->front().trailer) : 0);
 }
 
 Status Declared::add_change(std::string_view name) {
-  for (const std::string_view known : {kMarks, kTags, kLongRoutes}) {
+  for (const std::string_view known : {kMarks, kTags, kTrailers, kLongRoutes}) {
     if (name != known) continue;
     changes.insert(known);
     return {};
   }
-  return fail(Code::kInvalid, "--link-changes '{}' is not {}, {} or {}", name, kMarks, kTags, kLongRoutes);
+  return fail(Code::kInvalid, "--link-changes '{}' is not {}, {}, {} or {}", name, kMarks, kTags, kTrailers, kLongRoutes);
 }
 
 // A TTL is lowered by some number, which the other direction shows as a rise. A mark or a VLAN becomes some
@@ -223,17 +208,25 @@ void LinkHabits::note(size_t link, Tag tag, const Uncovered& before, const Uncov
     } else if (field == kReceiver) {
       note_field(field, from, to, before.receiver, before.receiver == after.receiver ? 0 : after.receiver);
     } else if (field == kHeaders) {
-      // A switch may take a frame's priority from its DSCP.
-      note_field(field, from, to, hash_of(before.labels, after.values[kDscp]),
-                 before.labels == after.labels ? 0 : after.labels);
+      // The labels may be inside a tunnel, or all that frames of other lengths can be compared by. A switch may take a frame's priority from
+      // its DSCP.
+      const bool relabels = before.labels != after.labels;
+      const bool by_labels = relabels && (!from || !to || from == to);
+      note_field(field, by_labels ? before.labels : from, by_labels ? after.labels : to,
+                 hash_of(before.labels, after.values[kDscp]), relabels ? after.labels : 0);
     } else {
       note_field(field, from, to, 0, field <= kTunnelTtl && from < to ? 1 : 0);
     }
   }
-  if (!before.rests || !after.rests) return;
+  const bool has_new_ending = !needed_for(kTrailer, before, after).empty();
+  if (!before.rests || !after.rests) {
+    if (has_new_ending) note_field(kTrailer, before.ending, after.ending, 0, 0);
+    return;
+  }
   const auto [from, to] = likeliest_rests(before, after);
   note_field(kPadding, from.padding, to.padding, 0, 0);
-  note_field(kTrailer, from.trailer, to.trailer, from.trailer_size, to.trailer_size);
+  const bool gains_zeros = has_new_ending && from.trailer == to.trailer && to.trailer_size > from.trailer_size;
+  note_field(kTrailer, from.trailer, gains_zeros ? after.ending : to.trailer, from.trailer_size, to.trailer_size);
 }
 
 void LinkHabits::learn(LinkHabits whole) {

@@ -41,6 +41,7 @@ struct Uncovered {
   std::array<std::optional<uint32_t>, kPadding> values;  // Of the fields that it has, before kPadding.
 
   uint32_t labels = 0;  // The part of kHeaders that is the same throughout a connection.
+  uint32_t ending = 0;  // Of Dissected::trailer, or 0. No manifest has it.
   uint32_t sender = 0;
   uint32_t receiver = 0;
   uint32_t source = 0;  // These two are the outermost IP addresses.

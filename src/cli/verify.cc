@@ -199,7 +199,7 @@ void add_verify(CLI::App& app) {
   add_list("--receiver", options->receivers, "MAC",
            "A next hop to which a link may send packets, if it has several");
   add_list("--link-changes", options->link_changes, "WHAT[,WHAT]",
-           "What the links are meant to change: marks, tags, or ttl by more than 7");
+           "What the links are meant to change: marks, tags, trailers, or ttl by more than 7");
   command.add_flag("--json", options->json, "One JSON object a line");
   command.footer(
       "Exits 1 on tampering, 2 on an error, 3 if no block is clean or some contents are unknown, else 0.");

@@ -10,8 +10,6 @@
 namespace cw::packet {
 namespace {
 
-constexpr uint16_t kEtherMpls = 0x8847;
-constexpr uint16_t kEtherMplsMulticast = 0x8848;
 constexpr uint16_t kEtherArista = 0xd28b;
 constexpr uint16_t kEtherBridged = 0x6558;  // An Ethernet frame follows.
 constexpr uint16_t kErspan2 = 0x88be;       // Also type I, which has no header and no sequence number.

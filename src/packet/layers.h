@@ -8,6 +8,8 @@
 // Packets inside packets.
 namespace cw::packet {
 
+inline constexpr uint16_t kEtherMpls = 0x8847;
+inline constexpr uint16_t kEtherMplsMulticast = 0x8848;
 inline constexpr uint16_t kEtherPppoe = 0x8864;
 inline constexpr uint16_t kVxlanPort = 4789;
 inline constexpr uint16_t kLinuxVxlanPort = 8472;

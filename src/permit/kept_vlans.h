@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/static_vector.hpp>
+
 #include "packet/parser.h"
 #include "permit/recent_table.h"
 
@@ -19,19 +21,33 @@ class KeptVlans {
     static Place of(Bytes frame, const Parsed& outermost);
     bool operator==(const Place&) const = default;
 
-    Vlans vlans{};
+    uint64_t vlans = 0;      // 0 with none. Place::of() leaves the upper half for those inside a tunnel.
     uint32_t addresses = 0;  // A hash.
   };
 
-  // Whether a frame that entered at one of these may leave so, in this connection. Only a sole one teaches.
-  bool admit(std::span<const Place> entries, const Place& left, uint64_t connection, bool may_retag,
-             Nanos time);
+  struct Leaving {
+    Place place;
+    uint64_t connection = 0;
+    bool may_retag = false;
+    Nanos time = 0;
+  };
+
+  enum class Fit : uint8_t { kBreaks, kNew, kKnown };
+
+  // Whether a frame that entered there may leave so.
+  Fit fit(const Place& entry, const Leaving& left) const;
+
+  // The same for one that surely entered there, which teaches the function's choice.
+  bool admit(const Place& entry, const Leaving& left);
 
  private:
   struct Choice {
-    Vlans vlans{};
+    uint64_t vlans = 0;
     Nanos used = 0;
   };
+
+  using Keys = boost::container::static_vector<uint64_t, 2>;
+  static Keys keys_of(const Place& entry, const Leaving& left);
 
   RecentTable<Choice> choices_{kMemory};
 };

@@ -23,6 +23,8 @@ class RecentTable {
     return nullptr;
   }
 
+  T* find(uint64_t key) { return const_cast<T*>(std::as_const(*this).find(key)); }
+
   T& put(uint64_t key, T value, Nanos time) {
     return put(key, std::move(value), time, [](const T&) {});
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/container/small_vector.hpp>
+#include <vector>
 
 #include "packet/bytes.h"
 #include "packet/sighting.h"
@@ -30,15 +30,24 @@ class VlanWatch {
 
   // For so long the connections that were untagged get to show it, and no frame may gain a tag.
   static constexpr Nanos kLearning = 2 * kSecond;
-  static constexpr size_t kMostEntries = 16;
+  static constexpr size_t kMostEntries = 128;
 
-  struct Copies {
-    boost::container::small_vector<KeptVlans::Place, 1> entries;  // They all differ.
+  // Copies that enter at one place within kSpan share an entry. It is given up for a copy that comes kHeld
+  // after that, which is longer than a function may hold a packet.
+  static constexpr Nanos kSpan = kSecond;
+  static constexpr Nanos kHeld = 4 * kSecond;
+
+  struct Entry {
+    KeptVlans::Place place;
     uint32_t inside = 0;
+    Nanos since = 0;
   };
 
+  // Of one packet, oldest first. Those with none inside stay until all have none.
+  using Entries = std::vector<Entry>;
+
   Nanos learns_until_;
-  packet::RecentTable<Copies> inside_{KeptVlans::kMemory};  // By digest.
+  packet::RecentTable<Entries> inside_{KeptVlans::kMemory};  // By digest.
   KeptVlans kept_;
 };
 

@@ -323,7 +323,77 @@ TEST_F(Around, K10_WhatALinkDoesToAllPacketsMustBeDeclared) {
     EXPECT_EQ(verify(header(0, 6, "0200000000aa")(adding(8, -7)(sent))).of(sent[kVictim].block), "clean");
   }
   verify_options_.link_changes = {"dscp"};
-  EXPECT_THAT(verify(sent).error, HasSubstr("is not marks, tags or ttl"));
+  EXPECT_THAT(verify(sent).error, HasSubstr("is not marks, tags, trailers or ttl"));
+}
+
+TEST_F(Around, K10_NorMayItAddATrailerOrFillThePadding) {
+  const auto ending = [](uint8_t with, size_t more) {
+    return each([=](const Frame& frame) {
+      const size_t end = kIpAt + packet::parse(frame).body.size();
+      return resized(resized(frame, end, 0), std::max<size_t>(end, 60) + more, with);
+    });
+  };
+  const Trace sent = tag(ending(0, 0)(bulk(v4(packet::kUdp), 8)()));
+  for (const std::string& entry : {path("tagged"), std::string()}) {
+    verify_options_.entry = entry;
+    for (const Change& change : {ending(7, 0), ending(0, 20), ending(7, 4), ending(7, 100)}) {
+      for (const Change& way : {Change(unchanged), mirrored(7)}) {
+        if (entry.empty() && way(sent)[0].bytes != sent[0].bytes) continue;
+        verify_options_.link_changes = {"marks,tags,ttl"};
+        const Verified undeclared = verify(way(change(sent)));
+        EXPECT_THAT(undeclared.blocks(Outcome::kClean), IsEmpty());
+        EXPECT_EQ(undeclared.exit_code, 3);
+      }
+      verify_options_.link_changes = {"trailers"};
+      EXPECT_EQ(verify(change(sent)).of(sent[kVictim].block), "clean");
+    }
+  }
+}
+
+TEST_F(Around, N3041_LabelsAreComparedHoweverTheFrameWasCaptured) {
+  const Change vlan = header(12, 0, "8100001e");
+  const Change mpls = header(12, 2, "884700028140");
+  const Trace plain = bulk(v4(packet::kTcp))();
+  verify_options_.link_changes = {};
+  for (const auto& [before, after] :
+       std::vector<std::pair<Change, Change>>{{unchanged, mirrored(7)},
+                                              {unchanged, wrapped(lab::Wrapping::kVxlan)},
+                                              {merged(3), unchanged},
+                                              {merged(3), mirrored(7)}}) {
+    for (const Change& label : {vlan, mpls}) {
+      Trace sent = tag(label(plain));
+      const Trace labelled = sent;
+      for (size_t i = 0; i < sent.size(); ++i) sent[i].bytes = plain[i].bytes;
+      const Trace exit = after(label(before(sent)));
+      EXPECT_THAT(verify(exit).of(labelled[kVictim].block), testing::AnyOf("clean", "intact"));
+      sent = tag(plain);
+      EXPECT_EQ(verify(after(label(before(sent)))).of(sent[kVictim].block), "unknown");
+    }
+  }
+}
+
+TEST_F(Around, N3320_ALinkThatChangesEveryServicePathMustDeclareIt) {
+  const auto on_path = [](const std::string& ttl, const std::string& path) {
+    return header(12, 2, "894f" + ttl + "020201" + path + "07");
+  };
+  const Trace sent = tag(on_path("0a", "0004d2")(call_traffic()));
+  const auto moved = [&](const std::string& ttl, const std::string& path) {
+    return verify(on_path(ttl, path)(header(12, 10, "0800")(sent))).of(sent[kVictim].block);
+  };
+  EXPECT_EQ(moved("0a", "0004d3"), "clean");
+  verify_options_.link_changes = {};
+  EXPECT_EQ(moved("0a", "0004d3"), "unknown");
+  EXPECT_EQ(moved("09", "0004d2"), "clean");
+}
+
+TEST_F(Around, N3044_AFunctionKeepsTheVlanInsideATaggedTunnelOrAMirror) {
+  const Trace sent = tag(header(12, 0, "8100001e")(call_traffic()));
+  for (const Change& way : {then(wrapped(lab::Wrapping::kVxlan), header(12, 0, "81000063")), mirrored(7)}) {
+    for (const Change& move : {header(12, 4, "81000028"), header(12, 4, ""), header(12, 2, "88a8")})
+      EXPECT_EQ(verify(sent, {{"box", way(sent), way(with_one(sent, move))}}).of(sent[kVictim].block),
+                "unknown");
+    EXPECT_EQ(verify(sent, {{"box", way(sent), way(sent)}}).exit_code, 0);
+  }
 }
 
 }  // namespace

@@ -103,7 +103,7 @@ void CaptureTest::SetUp() {
       .key = path("key"), .out = path("tagged"), .manifest = path("manifest"), .index = path("index")};
   tag_options_.log = 1;
   verify_options_ = {.key = path("key"), .manifest = path("manifest"), .entry = path("tagged")};
-  verify_options_.link_changes = {"marks,tags,ttl"};
+  verify_options_.link_changes = {"marks,tags,trailers,ttl"};
 }
 
 std::string CaptureTest::write(std::string_view name, const Trace& trace) const {

@@ -75,5 +75,109 @@ TEST_F(MergedDeeds, N2941_AShiftedSegmentIsNoPieceOfLaterOnes) {
   }
 }
 
+TEST_F(MergedDeeds, N3043_AFunctionThatMayDropMayNotDropAPartOfASegment) {
+  const Change shortened = [](const Trace& one) { return Trace{split(kMss - 100)(one).front()}; };
+  const Change headless = [](const Trace& one) { return Trace{split(100)(one).back()}; };
+  verify_options_.allow = {"box=nat"};
+  verify_options_.may_drop = {"box"};
+  const Trace out = each(lab::masqueraded)(sent_);
+  for (const Change& cut : {shortened, headless}) {
+    const Trace harmed = with_one(out, cut);
+    const Verified verified = verify(harmed, {{"box", sent_, harmed}});
+    EXPECT_THAT(verified.findings(), ElementsAre(Pair("modify at box", 1)));
+    EXPECT_EQ(verified.of(sent_[kVictim].block), "tampered");
+  }
+  const Trace joined = merged(3)(with_one(out, shortened));
+  EXPECT_THAT(verify(joined, {{"box", sent_, joined}}).of(sent_[kVictim].block),
+              testing::AnyOf("tampered", "unknown"));
+  const Trace pieces = split(500)(out);
+  EXPECT_EQ(verify(pieces, {{"box", sent_, pieces}}).exit_code, 0);
+}
+
+TEST_F(Captured, N3045_MergedFramesThatAreSnappedInTheirTransportHeaderAreNoFinding) {
+  for (const Connection& ends : {v4(packet::kTcp), v6(packet::kTcp), v4(packet::kUdp)}) {
+    const size_t transport = kIp + (ends.family == 4 ? packet::kIpv4Size : packet::kIpv6Size);
+    for (const size_t kept : {0, 6, 10, 14, 17, 18}) {
+      SCOPED_TRACE(fmt::format("protocol {}, {} bytes", ends.proto, transport + kept));
+      const Change snap = snapped(transport + kept);
+      const Trace sent = tag(bulk(ends)());
+      const Verified verified = verify(snap(merged(3)(sent)));
+      EXPECT_THAT(verified.findings(), testing::IsEmpty());
+      EXPECT_EQ(verified.error.find("larger snap length") != std::string::npos,
+                kept < (ends.proto == packet::kTcp ? 18 : 8));
+      const Trace dropped = with_one(snap(sent), [](const Trace&) { return Trace(); });
+      EXPECT_EQ(verify(dropped).exit_code, 1) << "Without merging, what was captured is still compared.";
+      EXPECT_THAT(verify(snap(split(kMss)(tag(merged(3)(sent))))).findings(), testing::IsEmpty());
+    }
+  }
+}
+
+// Honest chains on which each capture holds the same bursts of segments in other frames.
+class Recuts : public Captured {
+ protected:
+  using Frames = std::vector<std::pair<uint32_t, uint32_t>>;  // Each one's first segment, and how many.
+
+  static Trace bursts(const Frames& frames) {
+    constexpr uint32_t kSize = 500;
+    Trace trace;
+    for (uint32_t burst = 0; burst < 20; ++burst) {
+      for (const auto& [first, count] : frames) {
+        const uint32_t nth = 8 * burst + first;
+        const Frame data = numbered_bytes(nth * kSize, count * kSize);
+        trace.push_back({kStart + burst * 40 * kMillisecond,
+                         lab::build_frame({.connection = v4(packet::kTcp),
+                                           .payload = data,
+                                           .ip_id = static_cast<uint16_t>(nth + 1),
+                                           .tcp_seq = 1 + nth * kSize})});
+      }
+    }
+    return trace;
+  }
+
+  static Trace apart(std::initializer_list<uint32_t> segments) {
+    Frames frames;
+    for (const uint32_t segment : segments) frames.emplace_back(segment, 1);
+    return bursts(frames);
+  }
+
+  void expect_no_finding(const Trace& exit, const std::vector<FunctionTraces>& functions) const {
+    const Verified verified = verify(exit, functions);
+    EXPECT_EQ(verified.error, "");
+    EXPECT_THAT(verified.findings(), testing::IsEmpty());
+  }
+
+  const Change translated_ = each(lab::masqueraded);
+};
+
+TEST_F(Recuts, N3321_AShortFrameMayBeMergedIfLongerOnesAre) {
+  const Trace sent = tag(bursts({{0, 6}, {6, 2}}));
+  const Trace out = apart({0, 1, 2, 3, 4, 5, 6});
+  verify_options_.may_drop = {"box"};
+  expect_no_finding(out, {{"box", sent, out}});
+  verify_options_.allow = {"box=nat"};
+  expect_no_finding(translated_(out), {{"box", sent, translated_(out)}});
+}
+
+TEST_F(Recuts, N3322_ANormalizersPiecesAreNotTakenForThePacketThatItBlockedInPart) {
+  verify_options_.allow = {"box=normalize"};
+  verify_options_.may_drop = {"box"};
+  tag(bursts({{0, 7}}));
+  expect_no_finding(apart({0, 1, 2, 3, 6}),
+                    {{"box", apart({0, 1, 2, 3, 4, 5, 6}), bursts({{0, 2}, {2, 2}, {6, 1}})}});
+
+  verify_options_.allow.emplace_back("nat=nat");
+  const Trace sent = tag(apart({0, 1, 2, 3, 4, 5, 6}));
+  const Trace out = translated_(bursts({{0, 4}, {4, 1}, {6, 1}}));
+  expect_no_finding(out, {{"nat", sent, translated_(bursts({{0, 7}}))},
+                          {"box", translated_(bursts({{0, 4}, {4, 3}})), out}});
+}
+
+TEST_F(Recuts, N3322_ANormalizerMayCutSomeOfAPacketsFrames) {
+  verify_options_.allow = {"box=normalize"};
+  tag(bursts({{0, 3}, {3, 3}, {6, 1}}));
+  expect_no_finding(apart({0, 1, 2, 3, 4, 5, 6}),
+                    {{"box", bursts({{0, 1}, {1, 6}}), bursts({{0, 1}, {1, 5}, {6, 1}})}});
+}
+
 }  // namespace
 }  // namespace cw::test

@@ -138,7 +138,7 @@ def tag(packets=None):
     return done
 
 
-def verify(*options, entry="tagged", link_changes="marks,tags,ttl"):
+def verify(*options, entry="tagged", link_changes="marks,tags,trailers,ttl"):
     """Verifies the file `exit`."""
     return run(
         "verify",

@@ -3,7 +3,7 @@
 
 Control: it ends after that header.
 """
-# Open: N3045
+# Fixed: N3045
 from files import CONTROL, MS, START, US, main, read_pcap, tag, tcp, text, verify, write_pcapng
 
 SEGMENTS, SIZE = 400, 500

@@ -3,7 +3,7 @@
 
 Control: the function does not translate.
 """
-# Open: N3043
+# Fixed: N3043
 from files import CLIENT, CONTROL, main, paced, read_pcap, tag, tcp, text, verify, write_pcap
 
 SOURCE = CLIENT if CONTROL else bytes([203, 0, 113, 1])

@@ -3,7 +3,7 @@
 
 Control: the exit is captured directly.
 """
-# Open: N3041
+# Fixed: N3041
 import struct
 
 from files import CONTROL, ip, main, paced, read_pcap, tag, text, udp, verify, write_pcap

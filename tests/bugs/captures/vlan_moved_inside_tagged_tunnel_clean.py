@@ -3,7 +3,7 @@
 
 Control: the VXLAN packets have no tag of their own.
 """
-# Open: N3044
+# Fixed: N3044
 import struct
 
 from files import CONTROL, main, paced, read_pcap, tag, text, udp, verify, vxlan, write_pcap

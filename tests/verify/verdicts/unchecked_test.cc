@@ -91,5 +91,55 @@ TEST(Unchecked, N2703_OnlyAFunctionWithRetagMayMoveAWholeVlan) {
   }
 }
 
+// Copies of one packet enter the firewall in one VLAN and leave in another, or are blocked if that is 0.
+struct Crossing {
+  uint8_t enters = 0;
+  uint8_t leaves = 0;
+  Nanos pause = 0;  // After it.
+  Nanos inside = PlayedChain::kHopTime;
+};
+
+bool has_unchecked(const std::vector<Crossing>& crossings, const std::vector<std::string>& allowed = {}) {
+  PlayedChain chain(1, allowed);
+  chain.play = [&, next = crossings.begin()](size_t hop, const Datagram&) mutable {
+    if (hop != PlayedChain::kFirewall) return false;
+    const Crossing& crossing = *next++;
+    if (crossing.leaves != 0) chain.deliver(hop, changed(in_vlans(crossing.leaves, 0), 1), crossing.inside);
+    return true;
+  };
+  for (const Crossing& crossing : crossings) {
+    chain.send(changed(in_vlans(crossing.enters, 0), 1));
+    chain.world.run_for(crossing.pause);
+  }
+  EXPECT_THAT(chain.findings(), IsEmpty());
+  return std::ranges::count(chain.saved().verdicts, Reason::kUncheckedChange, &Verdict::reason) != 0;
+}
+
+TEST(Unchecked, N3046_EachCopyThatEntersInAVlanLetsOneLeaveThere) {
+  constexpr Nanos kSoon = 10 * kMillisecond;
+  constexpr Nanos kSlow = 100 * kMillisecond;
+  EXPECT_TRUE(has_unchecked({{40, 0, kSoon}, {30, 40, kSoon}, {30, 40}}));
+  EXPECT_TRUE(has_unchecked({{40, 0, 6 * kSecond}, {30, 40}}));
+  EXPECT_TRUE(has_unchecked({{40, 40, kSoon, kSlow}, {30, 40, 0, kSlow}}));
+  EXPECT_FALSE(has_unchecked({{40, 0, kSoon}, {30, 30, kSoon}, {40, 40, kSoon}, {30, 30}}));
+  EXPECT_FALSE(has_unchecked({{40, 40, 2 * kSecond, 2500 * kMillisecond}, {30, 30}}));
+
+  std::vector<Crossing> broadcast;
+  for (uint8_t vlan = 1; vlan <= 40; ++vlan) broadcast.push_back({vlan, vlan, 0, kSlow - vlan * kMillisecond});
+  EXPECT_FALSE(has_unchecked(broadcast));
+  broadcast.back().leaves = 99;
+  EXPECT_TRUE(has_unchecked(broadcast));
+}
+
+TEST(Unchecked, N3046_CopiesThatChangePlacesTeachNoWrongVlan) {
+  const std::vector<Crossing> swapped{{30, 130, kMillisecond, 50 * kMillisecond}, {40, 140, kSecond}};
+  std::vector<Crossing> all = swapped;
+  all.push_back({40, 140, kSecond});
+  all.insert(all.end(), swapped.begin(), swapped.end());
+  all.push_back({30, 130, kSecond});
+  all.insert(all.end(), swapped.begin(), swapped.end());
+  EXPECT_FALSE(has_unchecked(all, {"retag"}));
+}
+
 }  // namespace
 }  // namespace cw::lab
