@@ -4,17 +4,21 @@
 
 namespace cw {
 
-Slice slice_of(const Selector& selector) {
+Slice slice_of(const Selector& selector, Way way) {
+  using enum Selector::End;
   if (selector.nets.empty()) return {selector.vlan};
   const Selector::Net& net = selector.nets.front();
-  return {selector.vlan, net.address.family, net.address.bytes, net.bits};
+  Slice slice{selector.vlan, net.address.family, net.address.bytes, net.bits};
+  if (way != Way::kBoth && net.end != kEither)
+    slice.end = (net.end == kSource) == (way == Way::kForward) ? kSource : kDestination;
+  return slice;
 }
 
-std::set<Slice> slices_of(const pb::Chain& chain) {
+std::set<Slice> slices_of(const pb::Chain& chain, Way way) {
   std::set<Slice> slices;
   for (const std::string& text : chain.select()) {
     if (const Selector selector = *parse_selector(text); !selector.excepted)
-      slices.insert(slice_of(selector));
+      slices.insert(slice_of(selector, way));
   }
   return slices.empty() || slices.contains({}) ? std::set{Slice()} : slices;
 }

@@ -15,10 +15,19 @@ PointKey fragments_at(const PointKey& key) {
   return {.interface = key.interface, .vni = kFragmentsVni, .sent = key.sent};
 }
 
+// Each has a key in the map. One with no prefix has only one, which fits both.
+std::vector<Slice> ends_of(const Slice& slice) {
+  if (slice.family == 0 || slice.end != Selector::End::kEither) return {slice};
+  std::vector<Slice> ends(2, slice);
+  ends[0].end = Selector::End::kSource;
+  ends[1].end = Selector::End::kDestination;
+  return ends;
+}
+
 SliceKey key_of(const PointKey& point, const Slice& slice) {
   SliceKey key{slice.family == 0 ? SliceKey::kThroughVlan : SliceKey::kThroughFamily + slice.bits,
                hook_key(point.interface, point.sent != 0), slice.vlan.value_or(SliceKey::kAnyVlan),
-               slice.family};
+               slice.family, slice.end == Selector::End::kDestination};
   std::ranges::copy(slice.prefix, key.address);
   return key;
 }
@@ -42,15 +51,22 @@ bool PointMap::put(const PointKey& key, const Slice& slice, PointValue value) {
     plain_[hook_of(key)].insert(slice);
   }
   if (slice == Slice()) return bpf_map_update_elem(map_, &key, &value, BPF_ANY) == 0;
-  const SliceKey prefix = key_of(key, slice);
-  return bpf_map_update_elem(slices_, &prefix, &value, BPF_ANY) == 0 && lead_to_slices(key);
+  const auto put_end = [&](const Slice& end) {
+    const SliceKey prefix = key_of(key, end);
+    return bpf_map_update_elem(slices_, &prefix, &value, BPF_ANY) == 0;
+  };
+  return std::ranges::all_of(ends_of(slice), put_end) && lead_to_slices(key);
 }
 
 void PointMap::erase_plain(const PointKey& key, const Slice& slice) {
   std::set<Slice>& left = plain_[hook_of(key)];
   left.erase(slice);
-  const SliceKey prefix = key_of(key, slice);
-  bpf_map_delete_elem(slices_, &prefix);
+  Slice either = slice;
+  either.end = Selector::End::kEither;
+  for (const Slice& end : ends_of(slice)) {
+    const SliceKey prefix = key_of(key, end);
+    if (!left.contains(end) && !left.contains(either)) bpf_map_delete_elem(slices_, &prefix);
+  }
   if (!left.empty()) {
     lead_to_slices(key);
     return;

@@ -39,6 +39,13 @@ Lapse one_missed(ChainId chain, Side side, Permissions allowed) {
           .chain = chain};
 }
 
+// A function that rejects may answer a packet that the chain leaves out with one that it selects. Its witness
+// must see both.
+std::set<Slice> slices_at(const Point& point, const pb::Chain& settings, Permissions allowed) {
+  if (point.port != 0) return {Slice()};
+  return slices_of(settings, (allowed & kReject) != 0 ? Way::kBoth : point.back ? Way::kBack : Way::kForward);
+}
+
 Error failed_to(std::string_view what) {
   return fail(Code::kIo, "cannot {}: {}", what, std::system_category().message(errno));
 }
@@ -168,7 +175,7 @@ void Watcher::set_side(SideId id, const pb::Chain& settings, std::span<const Poi
                               : vni};
     const uint16_t number = side.numbers.try_emplace(spot, side.numbers.size()).first->second;
     loaded_->reader.describe_point(*side.slot, number, point);
-    for (const Slice& slice : point.port == 0 ? slices_of(settings) : std::set{Slice()}) {
+    for (const Slice& slice : slices_at(point, settings, allowed)) {
       spot.slice = slice;
       side.spots.push_back(spot);
       if (std::ranges::count(old, spot) == 0) claim(spot, id);

@@ -546,6 +546,61 @@ TEST_F(WatcherTest, ChainsShareATrunkByVlanAndPrefix) {
   EXPECT_THAT(sink.lapses, testing::IsEmpty());
 }
 
+// Each frame is sent from an address of 10.1.0.0/16 to another, and then the other way.
+class DirectedTrunkTest : public WatcherTest {
+ protected:
+  enum Ways : uint8_t { kFrom = 1, kTo = 2, kBoth = 3 };
+
+  static pb::Chain selecting(const std::vector<std::string>& selectors, const std::string& words = "") {
+    pb::Chain settings = chain(1, {"a:tx" + words}, {"b:rx" + words});
+    settings.mutable_select()->Add(selectors.begin(), selectors.end());
+    return settings;
+  }
+
+  // Which of the two the chain's share of the ring paid for.
+  int ways_copied(const pb::Chain& settings, const char* inside = "10.1.0.1") {
+    watcher->set_chain(settings);
+    sink = {};
+    int ways = 0;
+    for (const Ways way : {kFrom, kTo}) {
+      const size_t before = sink.got[0].size();
+      send(lab::build_frame({.connection = lab::make_connection(packet::kUdp, way == kFrom ? inside : "10.9.0.1",
+                                                                9, way == kTo ? inside : "10.9.0.1", 9)}));
+      drain();
+      ways |= sink.got[0].size() > before ? way : 0;
+    }
+    drain_until([&] { return sink.got[1].size() == sink.got[0].size(); });
+    EXPECT_THAT(sink.lapses, testing::IsEmpty());
+    return ways;
+  }
+};
+
+TEST_F(DirectedTrunkTest, N3081_AChainTakesAPrefixOnlyAtTheEndThatItSelects) {
+  EXPECT_EQ(ways_copied(selecting({"src net 10.1.0.0/16"})), kFrom);
+  EXPECT_EQ(ways_copied(selecting({"net 10.1.0.0/16"})), kBoth);
+  EXPECT_EQ(ways_copied(selecting({"dst net 10.1.0.0/16"})), kTo);
+  EXPECT_EQ(ways_copied(selecting({"dst net 10.1.0.0/16"}, " back")), kFrom);
+  EXPECT_EQ(ways_copied(selecting({"src net 10.1.0.0/16"}, " back")), kTo);
+  EXPECT_EQ(ways_copied(selecting({"src net 10.1.0.0/16", "udp net 10.1.0.0/16"})), kBoth);
+  EXPECT_EQ(ways_copied(selecting({"udp net 10.1.0.0/16"})), kBoth);
+
+  const pb::Chain nested = selecting({"src net 10.1.0.0/16", "dst net 10.1.2.0/24"});
+  EXPECT_EQ(ways_copied(nested), kFrom);
+  EXPECT_EQ(ways_copied(nested, "10.1.2.1"), kBoth);
+}
+
+// An answer that the chain selects would read as injected without the packet that it answers.
+TEST_F(DirectedTrunkTest, AWitnessSeesWhatItsFunctionMayReject) {
+  pb::Chain settings = selecting({"src net 10.1.0.0/16"});
+  settings.mutable_functions(0)->add_allow("reject");
+  EXPECT_EQ(ways_copied(settings), kBoth);
+}
+
+TEST_F(DirectedTrunkTest, Open_N3340_AChainPaysForNoFrameThatItLeavesOut) {
+  const int ways = ways_copied(selecting({"tcp net 10.1.0.0/16"}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ways, 0), "");
+}
+
 TEST_F(WatcherTest, AnAlternativeNameTakesNoPoint) {
   OwnNetwork::run("ip link property add dev a altname other");
   watcher->set_chain(chain(1));

@@ -48,7 +48,8 @@ struct SliceKey {
   __u32 bits = kThroughFamily + 128;  // Of what follows.
   __u32 hook = 0;
   __u16 vlan = 0;
-  __u16 family = 0;
+  __u8 family = 0;
+  __u8 end = 0;  // 0 for the source's address, and 1 for the destination's.
   __u8 address[16] = {};
 };
 

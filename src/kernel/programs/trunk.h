@@ -8,7 +8,7 @@
 struct SlicesMap {
   CW_MAP_NUMBER(type, BPF_MAP_TYPE_LPM_TRIE);
   CW_MAP_NUMBER(map_flags, BPF_F_NO_PREALLOC);
-  CW_MAP_NUMBER(max_entries, cw::kernel::kMaxKeys);
+  CW_MAP_NUMBER(max_entries, 2 * cw::kernel::kMaxKeys);
   CW_MAP_NUMBER(key_size, sizeof(cw::kernel::SliceKey));
   CW_MAP_NUMBER(value_size, sizeof(cw::kernel::PointValue));
 };
@@ -77,6 +77,7 @@ extern "C" __attribute__((noinline)) int find_owners(__sk_buff* frame, __u32 hoo
   const __u32 ip = tags.type_at + sizeof type;
   SliceKey key{.hook = hook};
   for (__u32 end = 0; end < 2; ++end) {
+    key.end = end;
     if (type == __builtin_bswap16(0x0800)) {
       key.family = 4;
       call(BPF_FUNC_skb_load_bytes, frame, ip + 12 + 4 * end, key.address, 4);
