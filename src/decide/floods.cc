@@ -36,7 +36,8 @@ void Floods::tell(const Readings& readings, Output& out) {
 void Core::State::count_flood(int hop, std::span<Stranger> strangers) {
   // Its link's half may be among the counted.
   for (Stranger& stranger : strangers) stranger.is_echo = stranger.at_mirror;
-  if (strangers.size() <= Floods::kNamed || std::ranges::all_of(strangers, &Stranger::excused)) return;
+  const auto stays = [this](const Stranger& each) { return each.excused || teller_.gap_may_pay(each); };
+  if (strangers.size() <= Floods::kNamed || std::ranges::all_of(strangers, stays)) return;
 
   struct Wanted {
     uint32_t named = 0;

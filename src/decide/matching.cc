@@ -10,6 +10,7 @@ namespace {
 constexpr int64_t kWorkPerHalf = 32;
 constexpr int64_t kMostWork = 200'000;
 constexpr size_t kMostExcused = 4096;
+constexpr size_t kSpareBuckets = 16;  // For each half. More are left from a flood, and are given back.
 constexpr int64_t kGlance = 64;  // What a look for a free mate may always spend.
 
 // No half comes later than this after one that it fits, unless it is of a stream that did not drain.
@@ -131,6 +132,7 @@ void Matching::pair(Number a, Number b, int change) {
 
 Matching::Number Matching::add(const Half& half, News& news) {
   const Number number = ++last_;
+  numbers_.insert(numbers_.end(), number);
   nodes_[number] = {.half = half};
   nodes_[number].half.is_arrival =
       half.extra && half.budget == 0 && glance(half, [](Number) { return true; }) != kNone;
@@ -337,20 +339,22 @@ void Matching::forget(Number number) {
   if (node.is_free()) note(forgotten_free_to_[node.half.extra]);
   list(number, node, false);
   nodes_.erase(number);
+  numbers_.erase(number);
   excused_.erase(number);
 }
 
 void Matching::forget(Nanos now, size_t most, Number keep) {
   budgets_.forget(now - kKept);
   while (excused_.size() > std::min(kMostExcused, most / 2)) forget(*excused_.begin());
-  while (!nodes_.empty() && nodes_.begin()->first < keep &&
-         (nodes_.size() > most || nodes_.begin()->second.half.to + kKept <= now))
-    forget(nodes_.begin()->first);
+  while (!numbers_.empty() && *numbers_.begin() < keep &&
+         (nodes_.size() > most || (*this)[*numbers_.begin()].to + kKept <= now))
+    forget(*numbers_.begin());
+  if (nodes_.bucket_count() > kSpareBuckets * (nodes_.size() + 1)) nodes_.rehash(0);
 }
 
 size_t Matching::bytes() const {
   constexpr size_t kLinks = 4 * sizeof(void*);
-  return nodes_.size() * (sizeof(Node) + kLinks) + index_.size() * (sizeof(Listing) + kLinks);
+  return nodes_.size() * (sizeof(Node) + 2 * kLinks) + index_.size() * (sizeof(Listing) + kLinks);
 }
 
 void Matching::set_rules(int hop, const Rules& rules) {
@@ -385,10 +389,11 @@ void Matching::transfer(Archive& archive) {
   const int last_hop = static_cast<int>(shapes_.size()) - 1;
   for (Number number = kNone; count > 0 && archive.ok(); --count) {
     const Number before = number;
-    if (!archive.reading()) number = nodes_.upper_bound(before)->first;
+    if (!archive.reading()) number = *numbers_.upper_bound(before);
     archive.near(number, before);
     archive.require(number > before && number <= last_);
     bool is_excused = excused_.contains(number);
+    numbers_.insert(numbers_.end(), number);
     Node& node = nodes_[number];
     Half& half = node.half;
     bool is_gap = half.budget > 0;

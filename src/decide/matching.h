@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <unordered_map>
 #include <vector>
 
 #include "decide/budgets.h"
@@ -32,7 +33,7 @@ class Matching {
   // Whether a forgotten half may fit it.
   bool is_near_forgotten(const Half& half) const;
   void for_each(const auto& visit) const {
-    for (const auto& [number, node] : nodes_) visit(node.half);
+    for (const Number number : numbers_) visit((*this)[number]);
   }
 
   Half& operator[](Number number) { return nodes_.at(number).half; }
@@ -147,7 +148,9 @@ class Matching {
   News search(Number start);
 
   std::vector<Shape> shapes_;
-  std::map<Number, Node> nodes_;
+  // The teller looks each untold half up in every tick, and a full ring leaves tens of thousands.
+  std::unordered_map<Number, Node> nodes_;
+  std::set<Number> numbers_;  // Of those, in order.
   std::set<Listing> index_;
   std::set<Number> excused_;
   Budgets budgets_;

@@ -32,9 +32,8 @@ Kind Teller::kind_of(const Half& missing, const Half& extra) const {
   return is_late_arrival(missing, extra) ? Kind::kDrop : Kind::kModify;
 }
 
-// A gap's count is spent only by halves, so none is counted while that may pay for it.
 bool Teller::try_to_count(Half half, bool may_have_other) {
-  if ((half.near_gap && excuses_.can_pay(half)) || !floods_.is_one_of_many(half)) return false;
+  if (gap_may_pay(half) || !floods_.is_one_of_many(half)) return false;
   half.may_be_late |= half.was_lost;
   bool is_sequel = half.near_gap || half.may_be_late || half.is_echo || matching_.is_near_forgotten(half);
   if (!half.extra && !is_sequel) matching_.for_rivals(half, [&](const Half& /*rival*/) { is_sequel = true; });
@@ -185,7 +184,7 @@ std::optional<Finding> Teller::describe(const Half& half, const Half* other, con
 // One deed may as well have left it and any other half that fits.
 void Teller::add_rivals(Finding& finding, const Half& half) const {
   // If only other hops have spent its gap's count, the tap may have lost this packet, and not one of theirs.
-  const uint32_t sharing = half.near_gap && excuses_.can_pay(half) ? matching_.hops_sharing(half) : 0;
+  const uint32_t sharing = gap_may_pay(half) ? matching_.hops_sharing(half) : 0;
   for (int hop = 0; hop < std::ssize(chain_); ++hop) {
     if ((sharing >> hop & 1) == 0 || (half.extra ? chain_[hop].rules.may_send : chain_[hop].rules.may_drop))
       continue;
@@ -359,7 +358,7 @@ void Teller::tell(Nanos now, std::span<const Outlook> hops, Fates& fates, Output
     Half& half = matching_[number];
     half.beside = fates.climb(half.beside);
     const bool only_waits = half.near_gap && !is_proven && !half.is_foreign && !is_ready(half, now, hops) &&
-                            is_paid(number) && is_excused(number);
+                            is_paid(number) && excuses_.can_pay(half);
     if (!only_waits) numbers.push_back(number);
   }
   boost::unordered_flat_set<Number> awaited;
@@ -387,6 +386,7 @@ void Teller::tell(Nanos now, std::span<const Outlook> hops, Fates& fates, Output
 
   // The matching had paired these with halves that were told otherwise.
   for (auto& [number, is_proven] : untold_) {
+    if (spare_.empty()) break;
     const auto spare = spare_.find(connection_of(matching_[number]));
     if (spare != spare_.end() && spare->second > 0 && may_inherit(number) && !std::exchange(is_proven, true))
       --spare->second;

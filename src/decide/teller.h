@@ -26,6 +26,8 @@ class Teller {
   // In place of add(). If its other half may yet come, that will be a sequel. Returns false if it must be
   // added all the same.
   bool try_to_count(Half half, bool may_have_other);
+  // A gap's count is spent only by halves, so none is counted while that may pay for it.
+  bool gap_may_pay(const Half& half) const { return half.near_gap && excuses_.can_pay(half); }
   void for_each_half(const auto& visit) const { matching_.for_each(visit); }
 
   // Names an untold extra half after `suspect`, an entry that is not proven missing. Returns whether one
