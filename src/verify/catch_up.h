@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "base/time.h"
@@ -20,9 +21,15 @@ class CatchUp {
 
   explicit CatchUp(Nanos wasted = 0) : wasted_(wasted) {}
 
-  // Call it a few times a second, with how far the chain is decided. Time counts against the chain only while
-  // it is far behind and has more to do than it can. Says yes when a trial ends without the least gain.
-  bool hopeless(Nanos now, Nanos decided, bool overworked) {
+  // Packets that a tagger sent by then have been read, and wait until the chain has worked through that time.
+  void note_read(Nanos time, uint64_t packets) { waiting_[time - time % kGrain + kGrain] += packets; }
+  void note_worked(Nanos through) { waiting_.erase(waiting_.begin(), waiting_.upper_bound(through)); }
+
+  // Call it a few times a second, with how far the chain is decided and how far its logs are read. Time counts
+  // against the chain only while it is far behind and has more to do than it can. Says yes when a trial ends
+  // with no gain. A burst that is over may take longer than it lasted, so to halve the packets that wait is a
+  // gain too.
+  bool hopeless(Nanos now, Nanos decided, bool overworked, Nanos read = kLongAgo) {
     const Nanos step = std::min(now - std::exchange(looked_at_, now), kLongestStep);
     if (decided > now - kFarBehind) wasted_ = 0;
     if (decided > now - kFarBehind || (from_ <= kLongAgo && decided > kLongAgo)) begin(decided);
@@ -30,7 +37,8 @@ class CatchUp {
     tried_ += step;
     wasted_ += step;
     if (tried_ < kTrial && wasted_ < kMostWasted) return false;
-    const bool gained = tried_ >= kTrial && decided >= from_ + tried_ + kLeastGain;
+    const bool has_halved = read > now - kLongestUnread && 2 * waiting() < waited_;
+    const bool gained = tried_ >= kTrial && (decided >= from_ + tried_ + kLeastGain || has_halved);
     begin(decided);
     wasted_ = 0;
     return !gained;
@@ -44,8 +52,18 @@ class CatchUp {
   static constexpr Nanos kLongestStep =
       kSecond;  // A longer one had the chain set aside, or the process paused.
 
+  static constexpr Nanos kLongestUnread = 2 * kSecond;  // Past this, more may wait in the taps' logs.
+  static constexpr Nanos kGrain = 250 * kMillisecond;
+
+  uint64_t waiting() const {
+    uint64_t sum = 0;
+    for (const auto& [time, packets] : waiting_) sum += packets;
+    return sum;
+  }
+
   void begin(Nanos decided) {
     from_ = decided;
+    waited_ = waiting();
     tried_ = 0;
   }
 
@@ -53,6 +71,8 @@ class CatchUp {
   Nanos looked_at_ = 0;
   Nanos from_ = kLongAgo;
   Nanos tried_ = 0;
+  std::map<Nanos, uint64_t> waiting_;
+  uint64_t waited_ = 0;  // As the trial began.
 };
 
 }  // namespace cw::verify

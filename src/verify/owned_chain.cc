@@ -338,6 +338,7 @@ void OwnedChain::drop_verifier() {
   verifier_.reset();
   unworked_packets_ = 0;
   worked_through_ = kLongAgo;
+  catch_up_.note_worked(kForever);  // They will be read again.
   host_.schedule.set_due(settings_.id(), kForever);
   feeds_.unsubscribe();
 }
@@ -372,7 +373,10 @@ void OwnedChain::on_runs(size_t point, std::vector<tap::Run> runs, Nanos offset)
     packets_ += run.sightings.size();
     host_.counters.packets += run.sightings.size();
     unworked_packets_ += run.count;
-    if (feeds_.is_tagger(point)) sent_packets_ += run.count;
+    if (feeds_.is_tagger(point)) {
+      sent_packets_ += run.count;
+      catch_up_.note_read(run.last + offset, run.count);
+    }
     if (heavy_) heavy_->waiting += run.sightings.size();
   }
   give([=, runs = std::move(runs), errors = std::move(errors)](ChainVerifier& verifier) mutable {
@@ -558,6 +562,7 @@ void OwnedChain::end_step(std::vector<Verdict> verdicts) {
   was_shed_ = shed_ || (was_shed_ && settling_);
   const bool got_further =
       std::exchange(worked_through_, verifier_->worked_through()) < verifier_->worked_through();
+  catch_up_.note_worked(worked_through_);
   if (logs_ended_at_ < kForever && !unfinished) {
     if (got_further) logs_ended_at_ = host_.runtime.now();
     if (verifier_->has_ended() || host_.runtime.now() >= logs_ended_at_ + kLongestEnd) {
@@ -680,7 +685,7 @@ void OwnedChain::watch_backlog(Nanos now) {
   // Waits for packets that may yet come can also keep a chain far behind, and those end in verdicts.
   const bool overworked =
       (away() || (heavy_ && heavy_->yields) || backed_up_ || !reading_) && feeds_.all_give(now);
-  if (catch_up_.hopeless(now, decided_through(), overworked)) return skip_backlog("cannot catch up");
+  if (catch_up_.hopeless(now, decided_through(), overworked, feeds_.through())) return skip_backlog("cannot catch up");
   list_->set_wasted(catch_up_.wasted() / kSecond, decided_through());
 }
 

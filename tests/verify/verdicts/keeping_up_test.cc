@@ -174,6 +174,17 @@ TEST_F(Flood, IsJudgedInFullOnASlowSideThread) {
   expect_all_caught(rig_.finish());
 }
 
+// Its 4 s take over 15 s to decide, so the chain falls further behind until it is through them.
+TEST_F(Flood, N2964_ThatHasEndedIsWorkedOffThoughMoreSlowlyThanItCame) {
+  flood(550 * kMillisecond);
+  trickle(14 * kSecond);
+  EXPECT_GT(rig_.lag(), 15 * kSecond);
+  trickle(10 * kSecond);
+  EXPECT_LT(rig_.lag(), kBehind);
+  EXPECT_EQ(rig_.verifier_stats().backlogs_skipped, 0);
+  expect_all_caught(rig_.finish());
+}
+
 TEST_F(Flood, IsJudgedInFullThoughTheVerifierDiesInAStep) {
   flood(200 * kMillisecond);
   trickle(1200 * kMillisecond);
@@ -204,6 +215,23 @@ TEST(CatchUp, GoesOnOnlyWhileTheChainGains) {
     for (Nanos now = 0; now < 15 * kSecond; now += 400 * kMillisecond)
       gave_up |= catch_up.hopeless(now, static_cast<Nanos>(now * pace) - 60 * kSecond, true);
     EXPECT_EQ(gave_up, hopeless) << pace;
+  }
+}
+
+// It works through a burst of 4 s at a quarter of that pace, while more packets come.
+TEST(CatchUp, GoesOnAfterABurstOnlyIfFewerPacketsWaitAndAllAreRead) {
+  for (const auto& [later_rate, unread, hopeless] :
+       {std::tuple{10, 0, false}, {100, 0, true}, {10, 5, true}}) {
+    verify::CatchUp catch_up;
+    for (Nanos time = 0; time < 4 * kSecond; time += 100 * kMillisecond) catch_up.note_read(time, 100);
+    bool gave_up = false;
+    for (Nanos now = 20 * kSecond; now < 31 * kSecond; now += kSecond) {
+      const Nanos worked = (now - 20 * kSecond) / 4;
+      catch_up.note_read(now, later_rate);
+      catch_up.note_worked(worked);
+      gave_up |= catch_up.hopeless(now, worked, true, now - unread * kSecond);
+    }
+    EXPECT_EQ(gave_up, hopeless) << later_rate << " " << unread;
   }
 }
 
