@@ -13,7 +13,7 @@ With --control it floods an address outside.
 """
 
 # Fixed: N3080
-# Open: N3081 --towards
+# Fixed: N3081 --towards
 # Shows: by timing
 # Needs: cores
 
