@@ -29,4 +29,5 @@ A trial in which only `Log::trim` kept its room timed out on a busy machine, and
 
 **Not done.** The highest rate that reads 99% clean is not known. In one run on four cores, 1 Gbit/s read 100%. An earlier run through `nat` counted 2.4 million `no_evidence` packets for about 0.9 million sent. In three runs of that command, at a load of 15 to 40, verdicts counted 0.3 to 0.9 million of 2.1 million sent, and none was clean. So that excess is neither repeated nor explained.
 
-**Test.** That script, which measures speed and so is not in the suite.
+**Test.** That script, which measures speed and so is not in the suite. No test can be expected to fail under this id: whether a verifier keeps up with a million packets a second turns on the machine and its load,
+and the simulator does not count CPU. The first cause alone does not turn on speed, and `WatcherTest.Open_U36_*` shows it.

@@ -9,4 +9,6 @@ Bulk traffic's first seconds overflow the small ring, where 426 lost records onc
 
 **How to see it.** `lab/netns/speed.sh`
 
-**Test.** None yet.
+**Test.** `WatcherTest.Open_U36_*` shows that a first burst finds only the small ring. The NAT's overflow is a matter of speed, which no test here may check.
+
+**Not mended.** To have the large ring from the start would cost every server 1.2 GiB ([N1645](N1645-full-speed-tcp-is-not-clean.md)).

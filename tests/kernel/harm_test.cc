@@ -200,6 +200,21 @@ TEST_P(HarmTest, N1391_AFloodFromASenderOfHighPriorityLosesNone) {
   expect_all_in_order();
 }
 
+// on_debian_kernel.sh makes that cgroup, which outweighs ksoftirqd a hundred times.
+TEST_P(HarmTest, Open_N1391_AFloodFromAHeavyCgroupLosesNone) {
+  if (has_tcx() || access("/cgroups/heavy/cgroup.procs", W_OK) != 0) GTEST_SKIP() << "it is for make test-kernel";
+  start({{1, kShut}});
+  std::ofstream("/cgroups/heavy/cgroup.procs") << getpid();
+  for (int i = 0; i < 10'000; ++i) send();
+  std::ofstream("/cgroups/cgroup.procs") << getpid();
+  for (size_t before = SIZE_MAX; std::exchange(before, read_at.size()) != read_at.size(); receive())
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+  fprintf(stderr, "LOST %zu\n", sent - read_at.size());
+  is_harmed = true;
+  if (read_at.size() == sent) GTEST_SKIP() << "the bug did not show";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_at.size(), sent), "");
+}
+
 class RxHarmTest : public HarmTest {
  protected:
   // It takes the datagrams whose numbers are odd.

@@ -271,6 +271,17 @@ TEST_F(WatcherTest, Open_N642_AFloodCostsABulkyChainNoRecords) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sink.unlogged(2), 0), "");
 }
 
+// The first burst comes between two drains. The large ring would hold it four times over.
+TEST_F(WatcherTest, Open_U36_TheStartOfBulkTrafficCostsNoRecords) {
+  constexpr size_t kSmall = 1 << 20;
+  watcher.reset();
+  watcher = std::move(*Watcher::open({tap::Role::kWitness, "w", kSmall}));
+  watcher->set_chain(chain(1, {"a:tx"}, {}));
+  for (size_t sent = 0; sent < 2 * kSmall; sent += 1000) send(numbered_frame(1, 1000));
+  drain();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sink.unlogged(1), 0), "");
+}
+
 // Two CPUs race for places in the ring, and interrupts hold one up now and then.
 TEST_F(WatcherTest, N1520_AFrameIsDatedWhileItIsBeingSent) {
   constexpr uint16_t kEach = 4000;

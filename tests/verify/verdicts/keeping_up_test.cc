@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/verdict_text.h"
 #include "tests/verify/verdicts/expect.h"
 #include "tests/verify/verdicts/played_chain.h"
@@ -183,6 +185,12 @@ TEST_F(Flood, N2964_ThatHasEndedIsWorkedOffThoughMoreSlowlyThanItCame) {
   EXPECT_LT(rig_.lag(), kBehind);
   EXPECT_EQ(rig_.verifier_stats().backlogs_skipped, 0);
   expect_all_caught(rig_.finish());
+}
+
+TEST_F(Flood, Open_N2964_ThatHasEndedIsWorkedOffOnAStarvedServer) {
+  flood(1500 * kMillisecond);
+  trickle(24 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rig_.verifier_stats().backlogs_skipped, 0), "");
 }
 
 TEST_F(Flood, IsJudgedInFullThoughTheVerifierDiesInAStep) {
