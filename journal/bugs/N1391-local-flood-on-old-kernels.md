@@ -44,6 +44,9 @@ But then any flood would starve every task of that CPU, tenants' machines too. T
 
 **Mended in part.** Before Linux 6.5 no spell begins with a frame whose CPU runs a task of raised priority, and `status` says so. On 6.1 under emulation, `HarmTest.N1391_*` (a flood at nice -20) then lost nothing at either point. Without that rule it failed at `rx`.
 
-**Left.** A flood that begins during a spell, or that outranks `ksoftirqd` by its cgroup's weight. No test shows those. To hold nothing on that kernel would leave Debian 12 with no clean block.
+**Left.** A flood that begins during a spell, or that outranks `ksoftirqd` by its cgroup's weight. To hold nothing on that kernel would leave Debian 12 with no clean block.
 
 A test of the first was tried on 6.1 under emulation: 5,000 packets at nice -20, begun during a spell. It lost nothing in 15 rounds, and was not kept.
+
+**Test of what is open.** `HarmTest.Open_N1391_*` floods from a cgroup of weight 10,000, and runs only in `make test-kernel`. In one run it lost 8,685 of 10,000 packets at `rx`, and none at `tx`.
+To hold nothing for a sender in such a cgroup would mend that case. It was not built: every host that gives its workloads more weight than the rest would then lose its holds, and a flood that begins during a spell would remain.

@@ -209,7 +209,6 @@ TEST_P(HarmTest, Open_N1391_AFloodFromAHeavyCgroupLosesNone) {
   std::ofstream("/cgroups/cgroup.procs") << getpid();
   for (size_t before = SIZE_MAX; std::exchange(before, read_at.size()) != read_at.size(); receive())
     std::this_thread::sleep_for(std::chrono::seconds(1));
-  fprintf(stderr, "LOST %zu\n", sent - read_at.size());
   is_harmed = true;
   if (read_at.size() == sent) GTEST_SKIP() << "the bug did not show";
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_at.size(), sent), "");
