@@ -1,6 +1,6 @@
 # U20: A search by date misses verdicts if the tagger's and the leader's clocks were both wrong.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A model that listed what the documents and tests of 27175e74 admit. What follows is from its list, and is not our own run.
@@ -9,7 +9,7 @@ A search by date misses verdicts if the tagger's and the leader's clocks were bo
 
 **How to see it.** no test
 
-**Test.** `tests/bugs/clients/two_wrong_clocks_hide_a_date.py`, which is expected to fail.
+**The earlier test.** `tests/bugs/clients/two_wrong_clocks_hide_a_date.py`.
 
 **Why it may be a limit.** Once the clocks have stepped, the cluster cannot tell "slow, then corrected" from "right, then wrong".
 
@@ -20,3 +20,11 @@ A search by date misses verdicts if the tagger's and the leader's clocks were bo
 - Or the answer could say that its dates are in doubt, when a step lies between them and the present. Today it is empty and current.
 
 In the script the gateway's and the verifier's clocks are right throughout, so there is more evidence too. A limit is left only where every clock is wrong alike, and has not stepped. This was read, and not built.
+
+**Fix.** The calendar notes each step of one leader's clock. A time then has two dates: the one that it had, and the one that it would have had if the later steps put the clock right. A period holds both.
+
+**Cost.** A period before a step also holds as much as the step's size, to one side.
+
+**What is left.** A clock that was put right across a change of leader, or has not been yet. The first looks just like an outage, and to count each outage as a step would widen every earlier period by all of them, for ever.
+
+**Test.** The same script, now marked as fixed. It was expected to fail before.

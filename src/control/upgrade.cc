@@ -40,39 +40,35 @@ void end_rollout(Edit edit, pb::ChainRecord record) {
   change_chain(edit, std::move(record), readdressed(std::move(wanted), nodes_of(edit.state)));
 }
 
-// Before paths were fixed, a chain's VNI could change, and nothing kept the former one. Changes had no author
-// then. A record that has been freed since hides its VNI too, though only from chains of that time: later
-// ones were checked against it.
-class ForgottenVnis {
- public:
-  explicit ForgottenVnis(const ClusterState& state) {
-    for (const auto& [name, tenant] : state.tenants()) {
-      if (tenant.has_last_freed()) freed_.insert(name);
-    }
-    const auto set_vni = [](const pb::SettingsChange& change) {
-      return change.by().empty() && change.what().find("vni set to") != std::string::npos;
-    };
-    for (const pb::ChainRecord& record : state.chains()) {
-      if (std::ranges::any_of(record.history(), set_vni)) changed_.insert(record.chain().tenant());
-    }
-  }
+// Paths were fixed in the release that gave changes an author, and each upgrade leaps in revisions.
+bool may_predate_fixed_paths(const ClusterState& state) {
+  if (state.settings().edition() < kEditionOfFixedPaths) return true;
+  const pb::ChainRecord* first = state.chain(1);
+  const bool first_has_author = first != nullptr && !first->has_last_dropped() && !first->history().empty() &&
+                                !first->history(0).by().empty();
+  return state.revision() >= kRevisionsSkipped && !first_has_author;
+}
 
-  bool may_include(const pb::ChainRecord& record) const {
-    const auto has_other = [&](const auto& tenants) {
-      return tenants.size() > tenants.count(record.chain().tenant());
-    };
-    const bool is_old = record.history().empty() || record.history(0).by().empty();
-    return has_other(changed_) || (is_old && has_other(freed_));
+// Those that may have had a VNI which no record names. Before paths were fixed a chain's VNI could change,
+// and only its history said so.
+std::set<std::string> tenants_with_forgotten_vnis(const ClusterState& state) {
+  std::set<std::string> tenants;
+  if (!may_predate_fixed_paths(state)) return tenants;
+  for (const auto& [name, tenant] : state.tenants()) {
+    if (tenant.has_last_freed()) tenants.insert(name);
   }
-
- private:
-  std::set<std::string> changed_;
-  std::set<std::string> freed_;
-};
+  const auto set_vni = [](const pb::SettingsChange& change) {
+    return change.by().empty() && change.what().find("vni set to") != std::string::npos;
+  };
+  for (const pb::ChainRecord& record : state.chains()) {
+    if (record.has_last_dropped() || std::ranges::any_of(record.history(), set_vni))
+      tenants.insert(record.chain().tenant());
+  }
+  return tenants;
+}
 
 // Earlier releases let a VNI go to another tenant. It stays with the last one.
-void note_vni_owners(ClusterState& state) {
-  const ForgottenVnis forgotten(state);
+void note_vni_owners(ClusterState& state, const std::set<std::string>& forgetful) {
   std::set<std::pair<uint32_t, std::string>> forwarded;
   for (const bool live : {false, true}) {
     for (const pb::ChainRecord& record : state.chains()) {
@@ -86,7 +82,7 @@ void note_vni_owners(ClusterState& state) {
       state.give_vni(chain);
       if (!has_inline_tap(chain)) continue;
       forwarded.emplace(chain.vni(), chain.tenant());
-      if (forgotten.may_include(record)) state.note_changed_hands(chain.vni());
+      if (forgetful.size() > forgetful.count(chain.tenant())) state.note_changed_hands(chain.vni());
     }
   }
   for (const auto& [vni, tenant] : forwarded) {
@@ -148,11 +144,12 @@ bool awaits_upgrade(const ClusterState& state) {
 
 void migrate(Edit edit) {
   ClusterState& state = edit.state;
+  const std::set<std::string> forgetful = tenants_with_forgotten_vnis(state);
   state.leap_to(state.revision() + kRevisionsSkipped);
   for (const pb::ChainRecord& record : state.chains()) {
     if (!record.retired()) end_rollout(edit, record);
   }
-  note_vni_owners(state);
+  note_vni_owners(state, forgetful);
   note_former_edges(state);
   end_sessions(edit);  // Earlier releases' backups have their keys.
   pb::ClusterSettings settings = state.settings();

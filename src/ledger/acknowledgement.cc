@@ -63,6 +63,10 @@ Status add_acknowledgement(const pb::Acknowledge& asked, pb::Incident& incident)
   // Each covers only what its author saw, so another's that saw more stands.
   const bool yields = given.by() != last.by() && !is_replaced(last) && covers(last, incident) &&
                       (given.harm() < last.harm() || given.severity() < last.severity());
+  const auto repeats = [&](const Acknowledgement& old) {
+    return old.by() == given.by() && old.note() == given.note();
+  };
+  if (yields && std::ranges::any_of(earlier, repeats)) return {};
   if (const Acknowledgement& aside = yields ? given : last; stays(aside) && !only_confirms)
     earlier.push_back(aside);
   if (std::ranges::count(earlier, given.of_provider(), &Acknowledgement::of_provider) > kMaxEarlierNotes) {

@@ -8,10 +8,12 @@ bool Calendar::fits(Nanos offset) const {
   return !empty() && std::abs(offset - saved_.stretches().rbegin()->least_offset()) <= kTolerance;
 }
 
-bool Calendar::note(Nanos clock, Nanos offset, bool after_break) {
+bool Calendar::note(Nanos clock, Nanos offset, bool after_break, bool is_step) {
   if (fits(offset) && !after_break) return false;
   assert(empty() || clock >= saved_.stretches().rbegin()->from());
+  const Nanos step = is_step && !empty() ? bounded(offset - saved_.stretches().rbegin()->least_offset()) : 0;
   pb::Calendar::Stretch& added = *saved_.add_stretches();
+  added.set_step(step);
   added.set_from(clock);
   added.set_least_offset(offset);
   added.set_most_offset(offset);
@@ -32,6 +34,7 @@ void Calendar::join_most_alike() {
   all[best].set_least_offset(least(best));
   all[best].set_most_offset(most(best));
   if (all[best + 1].after_break()) all[best + 2].set_after_break(true);
+  all[best].set_step(bounded(all[best].step() + all[best + 1].step()));
   all.DeleteSubrange(best + 1, 1);
 }
 
@@ -52,13 +55,17 @@ std::optional<Calendar::Span> Calendar::times_of(Nanos since, Nanos until) const
   const auto& all = saved_.stretches();
   std::optional<Span> dated;
   std::optional<Span> skipped;
-  for (int i = 0; i < all.size(); ++i) {
+  Nanos later_steps = 0;
+  for (int i = all.size() - 1; i >= 0; later_steps = bounded(later_steps + all[i--].step())) {
     const Nanos end = i + 1 < all.size() ? all[i + 1].from() : kForever;
-    const Nanos first = bounded(since) - all[i].most_offset() - kTolerance;
-    const Nanos last = bounded(until) - all[i].least_offset() + kTolerance;
-    if (first > end) skipped = {end, end};
-    if (first > end || last < all[i].from()) continue;
-    dated = {dated ? dated->first : std::max(first, all[i].from()), std::min(last, end)};
+    for (const Nanos error : {Nanos{0}, later_steps}) {
+      const Nanos first = bounded(since) - bounded(all[i].most_offset() + error) - kTolerance;
+      const Nanos last = bounded(until) - bounded(all[i].least_offset() + error) + kTolerance;
+      if (first > end && error == 0 && !skipped) skipped = {end, end};
+      if (first > end || last < all[i].from()) continue;
+      const Span here{std::max(first, all[i].from()), std::min(last, end)};
+      dated = dated ? Span{std::min(dated->first, here.first), std::max(dated->last, here.last)} : here;
+    }
   }
   return dated ? dated : skipped;
 }

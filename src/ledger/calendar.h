@@ -32,15 +32,16 @@ class Calendar {
   bool fits(Nanos offset) const;
 
   // Begins a stretch at `clock`, which is in the last one, unless that fits and there was no break. Returns
-  // whether it did.
-  bool note(Nanos clock, Nanos offset, bool after_break = false);
+  // whether it did. `is_step` says that the leader is the same.
+  bool note(Nanos clock, Nanos offset, bool after_break = false, bool is_step = false);
 
   // The rest need a calendar that is not empty.
 
   Nanos date_of_present(Nanos clock) const;
   Nanos date_of(Nanos clock) const;  // The first that it had.
 
-  // From the first time that was dated in [since, until] to the last. Dates that were skipped, as in an
+  // From the first time that was dated in [since, until] to the last. A clock that has stepped since may have
+  // been put right, so each time also has the date that it would have had. Dates that were skipped, as in an
   // outage, lie where that happened. Nothing if they are from before the calendar began.
   std::optional<Span> times_of(Nanos since, Nanos until) const;
 

@@ -198,7 +198,8 @@ Nanos Machine::wall_at(Nanos now) const {
 Calendar Machine::present_calendar() const {
   Calendar calendar = calendar_;
   if (const auto& steady = leadership_.steady)
-    calendar.note(meta_.clock(), leadership_.offset, steady->after_break() && is_new(*steady));
+    calendar.note(meta_.clock(), leadership_.offset, steady->after_break() && is_new(*steady),
+                  !is_new(*steady));
   return calendar;
 }
 
@@ -223,7 +224,8 @@ void Machine::take_stamp(const pb::LedgerCommand::Stamp& stamp, raft::Batch& cha
   if (stamp.has_offset() && meta_.clock() == 0) meta_.set_plain_until(0);
   const bool of_new_leader = stamp.has_steady() && is_new(stamp.steady());
   if (stamp.has_offset() &&
-      calendar_.note(meta_.clock(), bounded(stamp.offset()), of_new_leader && stamp.steady().after_break()))
+      calendar_.note(meta_.clock(), bounded(stamp.offset()), of_new_leader && stamp.steady().after_break(),
+                     !of_new_leader && stamp.rules() > 0))
     changes.put(RowKey(Table::kCalendar), calendar_.saved().SerializeAsString());
   if (stamp.has_steady()) *meta_.mutable_steady() = stamp.steady();
   const auto milliseconds = static_cast<Nanos>(std::min<uint64_t>(stamp.clock_ms(), kLatestClockMs));

@@ -136,21 +136,30 @@ TEST_F(Upgrade, N915_IsNotCompleteWhileAnInlineChainHasAVniThatWasAnothers) {
   EXPECT_TRUE(fleet_.apply(watched(again)));
 }
 
-TEST_F(Upgrade, N915_NorIfAChainIsOlderThanFixedPathsAndAnotherTenantsWasFreed) {
-  upgrade_from([](ClusterState& state, const std::string&) {
-    pb::TenantRecord tenant;
-    tenant.set_name("bolt");
-    tenant.mutable_last_freed()->set_revision(1);
-    state.put(tenant);
-    for (ChainId id = 2; id < state.next_chain_id(); ++id) {
-      pb::ChainRecord later = *state.chain(id);
-      later.mutable_history(0)->set_by("operator");
-      state.put(later);
-    }
-  });
+void give_bolt_a_freed_chain(ClusterState& state) {
+  pb::TenantRecord tenant;
+  tenant.set_name("bolt");
+  tenant.mutable_last_freed()->set_revision(1);
+  state.put(tenant);
+}
+
+TEST_F(Upgrade, N915_NorIfAnotherTenantsChainWasFreed) {
+  upgrade_from([](ClusterState& state, const std::string&) { give_bolt_a_freed_chain(state); });
   fleet_.world().run_for(30 * kSecond);
   EXPECT_THAT(fleet_.status()->problems(),
-              testing::ElementsAre(testing::EndsWith("VNI: acme/chain-0 (VNI 1)")));
+              testing::ElementsAre(testing::HasSubstr("VNI: acme/chain-0 (VNI 1)")));
+}
+
+TEST_F(Upgrade, N915_NamesNoChainIfPathsWereAlwaysFixed) {
+  upgrade_from([](ClusterState& state, const std::string&) {
+    give_bolt_a_freed_chain(state);
+    pb::ClusterSettings settings = state.settings();
+    settings.set_edition(control::kEditionOfFixedPaths);
+    state.put(settings);
+  });
+  fleet_.world().run_for(30 * kSecond);
+  EXPECT_EQ(fleet_.state()->settings().edition(), kEdition);
+  EXPECT_THAT(fleet_.status()->problems(), testing::IsEmpty());
 }
 
 TEST_F(Upgrade, N915_NamesOnlyOtherTenantsChainsIfOneHasChangedItsVni) {
@@ -167,6 +176,32 @@ TEST_F(Upgrade, N915_NamesOnlyOtherTenantsChainsIfOneHasChangedItsVni) {
   fleet_.world().run_for(30 * kSecond);
   EXPECT_THAT(fleet_.status()->problems(),
               testing::ElementsAre(testing::EndsWith("VNI: bolt/chain-0 (VNI 9000)")));
+}
+
+TEST_F(Upgrade, N915_OrHasLostPartOfItsHistory) {
+  upgrade_from([](ClusterState& state, const std::string&) {
+    pb::ChainRecord other = *state.chain(1);
+    other.mutable_chain()->set_tenant("bolt");
+    other.mutable_last_dropped()->set_revision(1);
+    state.put(other);
+  });
+  fleet_.world().run_for(30 * kSecond);
+  EXPECT_THAT(fleet_.status()->problems(),
+              testing::ElementsAre(testing::HasSubstr("VNI: acme/chain-1 (VNI 2)")));
+}
+
+TEST_F(Upgrade, Open_N2840_MakesNoSpareOfAnEdgeWhoseTapsWereRemoved) {
+  upgrade_from([](ClusterState& state, const std::string&) {
+    pb::NodeRecord verifier;
+    *verifier.mutable_spec() = node_spec(pb::NodeSpec::VERIFIER, 9, "server-9");
+    state.put(verifier);
+    pb::Expulsion removed;
+    removed.set_name("tagger-9");
+    state.put(removed);
+  });
+  fleet_.world().run_for(30 * kSecond);
+  const ClusterState& state = *fleet_.state();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(state.is_edge(state.work("verifier-9").host)), "is_edge");
 }
 
 TEST_F(Upgrade, N2840_MakesNoSpareOfAnEdgeWhoseTapsHadMoved) {

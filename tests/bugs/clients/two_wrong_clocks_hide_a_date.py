@@ -2,8 +2,7 @@
 
 All clocks have been put right by then. Control: only the tagger's was slow. Needs libfaketime.
 """
-# Open: U20
-# Shows: by timing
+# Fixed: U20
 
 import json
 import time
