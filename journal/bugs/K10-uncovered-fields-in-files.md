@@ -45,3 +45,5 @@ A trailer of zeros was not seen at all, even on one packet, and now counts.
 **Its cost.** A capture to which a packet broker adds trailers needs the word.
 
 **Its test.** `Around.K10_NorMay*` fails without the fix. The older tests of habits declare all four words.
+
+**Review of the tests,** by a second model. The older tests declare the new word too, and assert the same. The new one demands that nothing is clean without it.

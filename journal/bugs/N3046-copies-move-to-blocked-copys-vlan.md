@@ -16,3 +16,5 @@ Only a packet whose copies all entered in one place teaches a function's choice,
 **Cost.** One allocation for each frame of a chain that has tags, which we did not time. With copies inside in over 128 places at once, the oldest are `unchecked_change`.
 
 **Test.** `Unchecked.N3046_EachCopy*` fails without the fix. `N3046_CopiesThatChangePlaces*` guards the fix, and passed before too. The script that first showed the bug passed on the fixed programs, and is removed.
+
+**Review of the tests,** by a second model. The new test has both cases of the deleted script, a blocked copy and a pair, and demands the doubt in each.

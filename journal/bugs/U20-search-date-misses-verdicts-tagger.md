@@ -1,6 +1,6 @@
-# U20: A search by date misses verdicts if the tagger's and the leader's clocks were both wrong.
+# U20: A search by date misses verdicts if the tagger's and the leader's clocks were both wrong, unless that same leader's has been put right since.
 
-Status: fixed
+Status: open
 Class: WRONG
 
 **Found by.** A model that listed what the documents and tests of 27175e74 admit. What follows is from its list, and is not our own run.
@@ -28,3 +28,6 @@ In the script the gateway's and the verifier's clocks are right throughout, so t
 **What is left.** A clock that was put right across a change of leader, or has not been yet. The first looks just like an outage, and to count each outage as a step would widen every earlier period by all of them, for ever.
 
 **Test.** The same script, now marked as fixed. It was expected to fail before.
+
+**Reopened** by a second model, from reading. The script is unchanged, and its case is mended. What is left is no limit. A new leader that saw the last one's stamps measures the outage on its steady clock, so `keep_time` knows how much of the jump is a step.
+A jump backwards is never an outage. Where it cannot measure, it marks a break, and an answer could say that dates before that are in doubt. Only clocks that are all wrong alike are a limit. No test shows what is left.
