@@ -14,3 +14,6 @@ Of 20 incidents, 13 took from 5.1 to 6.7 s, the last as long as the first (2 of 
 
 **Fix.** That of [N3220](N3220-gateways-all-try-hung-address.md): pushes stay with the address that took the last. Only the first took over 3 s.
 The script is marked as fixed. It now counts the SYNs that the first address drops, and not seconds, since no test may check speed.
+
+**Review of the tests,** by a second model. Counting SYNs is right, but the script then failed only if all three later pushes tried the silent address, so it was less strict than before. It now makes nine later pushes, and fails if two do.
+We saw it fail on 73ce32a2, and pass three times with the fix.
