@@ -33,3 +33,5 @@ Marking every verifier with no taps would take all real spares away. So the chan
 
 **Reopened** by a second model, from reading. Moved taps are mended, and the test asserts what it was expected to fail. Removed taps are left, which is the tester's first case, and a line in the changelog is no fix.
 It is no limit either, since the cluster knows that some tap was removed. It could then give no chain to a verifier that has no taps and is on no ledger's machine, and name it in `status`, until the operator says that it is a spare. No test shows what is left.
+
+**Test of what is left.** `Upgrade.Open_N2840_*`, which is expected to fail. The fix needs a new command for the operator, and was not built.
