@@ -22,3 +22,5 @@ In the run that was timed they went after 30 s. With `30d`, a verdict from a yea
 
 **Reopened** by a second model, from reading. The script was wrong to ask for a minute, since the format's page allows an hour, and the new test is right. But every window that 0.5.0 left open still spans all its months, so an upgraded cluster has the bug as it was found.
 That release has the time index, by which such a window could be cut. No test shows what is left.
+
+**Test of what is left.** `MachineTest.Open_N3241_*`, which is expected to fail.

@@ -18,8 +18,8 @@ Group 0's routine entries should fill the 4 MiB too, in a time that was not meas
 
 **The earlier test.** `tests/bugs/operator/hung_disk_hides_expulsion.py`. Its pull is empty, so it shows that the gate lets the call in, and reads no log.
 
-**Fix.** The leader's answer to a relay says how far it has applied. A follower that has not got that far 10 s later is out of touch, and sends its nodes to another replica.
-A shorter time would send them away in a large `apply`, which we did not measure.
+**Fix.** The leader's answer to a relay says how far it has applied. A follower that has not got that far 5 s later is out of touch, and sends its nodes to another replica.
+A second model saw that it renews leases until then. So a tap's or a verifier's lease now counts from 7 s before its sync, and verdicts pause that much sooner in an outage of group 0.
 
 **Test.** `Agent.N3242_*`, in the simulator, which we saw fail without the fix. In the tester's script no witness took the expelled certificate any more, and it is gone.
 

@@ -47,4 +47,4 @@ A change of VNI may have left its chain's 64 changes, or have gone with a freed 
 The first try mended these, and a cost in successors is no reason to drop it. It could be kept to clusters that ran a release before 0.5.0. No test shows what is left.
 
 **What closed it at last.** The first try is back, for clusters that may have run a release before 0.5.0. One that began with 0.5.0 is known by its revision, which has not leapt, or by its first chain's author.
-`Upgrade.N915_OrHasLostPartOfItsHistory` and `N915_NamesNoChainIfPathsWereAlwaysFixed` are new, and were not run without the fix.
+`Upgrade.N915_OrHasLostPartOfItsHistory` and `N915_NamesNoChainIfPathsWereAlwaysFixed` are new, and were not run without the fix. A second model saw that our first form of it went by `last_dropped`, which no release has stored. It now goes by a full history.

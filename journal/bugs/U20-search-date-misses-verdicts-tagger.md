@@ -31,3 +31,5 @@ In the script the gateway's and the verifier's clocks are right throughout, so t
 
 **Reopened** by a second model, from reading. The script is unchanged, and its case is mended. What is left is no limit. A new leader that saw the last one's stamps measures the outage on its steady clock, so `keep_time` knows how much of the jump is a step.
 A jump backwards is never an outage. Where it cannot measure, it marks a break, and an answer could say that dates before that are in doubt. Only clocks that are all wrong alike are a limit. No test shows what is left.
+
+**Test of what is left.** `ClockSteps.Open_U20_*`, which is expected to fail.

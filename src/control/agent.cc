@@ -6,6 +6,7 @@
 
 #include "base/version.h"
 #include "control/change_times.h"
+#include "control/heartbeat_relay.h"
 #include "control/path.h"
 #include "control/protocol.h"
 
@@ -70,7 +71,7 @@ void Agent::on_update(pb::SyncUpdate update, Nanos asked_at) {
   if (is_named) cluster_ = update.cluster();
   if (!update.more()) synced_at_ = asked_at;
   const bool trust_changed = learn_trust(update);
-  directory_.renew_trust(asked_at);
+  directory_.renew_trust(syncs_with_leader(self_.role()) ? asked_at : asked_at - kLongestLag - 2 * kSecond);
   const uint64_t before = directory_.whole_revision();
   learn(update);
   // Only a tap's cache holds chains, so only their news is worth a write.

@@ -10,7 +10,7 @@ namespace {
 constexpr Nanos kTimeout = 500 * kMillisecond;
 constexpr int kWorthABatch = 16;  // Fewer go at every second beat.
 constexpr size_t kUnevenCallers = 100;
-constexpr int kMostBeatsBehind = 10 * kSecond / raft::kBeat;
+constexpr int kMostBeatsBehind = kLongestLag / raft::kBeat;
 
 // A leader may have been alone for this long. If it outlasted its followers, all their nodes would come to
 // it.

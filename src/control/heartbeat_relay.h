@@ -5,6 +5,9 @@
 
 namespace cw::control {
 
+// A follower whose state is older than this sends its nodes away, within 2 s.
+inline constexpr Nanos kLongestLag = 5 * kSecond;
+
 // Verifiers are too many to all call group 0's leader, so each calls any replica, and followers pass their
 // heartbeats on in batches. One of these runs on every ledger node, as both sender and receiver.
 class HeartbeatRelay {

@@ -6,6 +6,7 @@
 
 #include "control/commands.h"
 #include "control/keys.h"
+#include "control/limits.h"
 #include "control/machine.h"
 #include "control/protocol.h"
 
@@ -40,12 +41,14 @@ void end_rollout(Edit edit, pb::ChainRecord record) {
   change_chain(edit, std::move(record), readdressed(std::move(wanted), nodes_of(edit.state)));
 }
 
+bool may_have_lost_history(const pb::ChainRecord& record) { return record.history_size() >= kMaxHistory; }
+
 // Paths were fixed in the release that gave changes an author, and each upgrade leaps in revisions.
 bool may_predate_fixed_paths(const ClusterState& state) {
   if (state.settings().edition() < kEditionOfFixedPaths) return true;
   const pb::ChainRecord* first = state.chain(1);
-  const bool first_has_author = first != nullptr && !first->has_last_dropped() && !first->history().empty() &&
-                                !first->history(0).by().empty();
+  const bool first_has_author = first != nullptr && !may_have_lost_history(*first) &&
+                                !first->history().empty() && !first->history(0).by().empty();
   return state.revision() >= kRevisionsSkipped && !first_has_author;
 }
 
@@ -61,7 +64,7 @@ std::set<std::string> tenants_with_forgotten_vnis(const ClusterState& state) {
     return change.by().empty() && change.what().find("vni set to") != std::string::npos;
   };
   for (const pb::ChainRecord& record : state.chains()) {
-    if (record.has_last_dropped() || std::ranges::any_of(record.history(), set_vni))
+    if (may_have_lost_history(record) || std::ranges::any_of(record.history(), set_vni))
       tenants.insert(record.chain().tenant());
   }
   return tenants;

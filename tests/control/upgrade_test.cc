@@ -182,7 +182,7 @@ TEST_F(Upgrade, N915_OrHasLostPartOfItsHistory) {
   upgrade_from([](ClusterState& state, const std::string&) {
     pb::ChainRecord other = *state.chain(1);
     other.mutable_chain()->set_tenant("bolt");
-    other.mutable_last_dropped()->set_revision(1);
+    while (other.history_size() < 64) other.add_history()->set_what("key rotated");
     state.put(other);
   });
   fleet_.world().run_for(30 * kSecond);

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "ledger/incidents.h"
 #include "tests/ledger/fixture.h"
 
@@ -154,6 +156,16 @@ TEST(Calendar, PlacesEveryDateAfterMoreStepsThanItKeeps) {
         calendar.times_of(time + offset_at(step), time + offset_at(step)).value_or(Calendar::Span());
     EXPECT_TRUE(span.first <= time && time <= span.last && span.last - span.first < 10 * kSecond) << step;
   }
+}
+
+TEST(ClockSteps, Open_U20_ADateIsFoundOnceANewLeaderHasTheRightClock) {
+  constexpr Nanos kRight = 100'000 * kSecond;
+  Calendar calendar;
+  calendar.note(0, kRight - 3600 * kSecond);
+  calendar.note(100 * kSecond, kRight, /*after_break=*/true);
+  const Calendar::Span found =
+      calendar.times_of(kRight + 50 * kSecond, kRight + 51 * kSecond).value_or(Calendar::Span());
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(found.first, 50 * kSecond), "found.first");
 }
 
 }  // namespace

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "tests/ledger/fixture.h"
 
 namespace cw::ledger::test {
@@ -201,6 +203,15 @@ TEST_F(MachineTest, N3245_ARestoresGapExpiresAfterAWindowThatAnEarlierReleaseClo
     oldest = machine().chain(kChain).head().oldest_sequence();
   }
   EXPECT_GT(oldest, 0);
+}
+
+TEST_F(MachineTest, Open_N3241_AndThoseInAWindowThatAnEarlierReleaseLeftOpen) {
+  append({clean(0, 0)});
+  tick(10'000 * kSecond, 0);
+  append({clean(0, 1)});
+  set_time(10'000 * kSecond, 10'000 * kSecond);
+  for (int i = 0; i < 2; ++i) tick(0, 100 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(machine().chain(kChain).head().oldest_sequence(), 1), "oldest_sequence");
 }
 
 }  // namespace
