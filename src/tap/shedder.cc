@@ -27,6 +27,9 @@ constexpr double kBusy = 0.1;
 constexpr double kSlowestPace = 0.02;
 // A chain that there is room for falls no further behind in the shadow of a gap, such as its own shedding.
 constexpr Nanos kMostLostToSettle = 5 * kSecond;
+constexpr Nanos kMostLostAtUsualRate = 15 * kSecond;  // Unless it takes most of a core.
+constexpr Nanos kUsualMemory = 2 * kSecond;
+constexpr double kRisen = 1.25;  // Times the usual rate.
 
 double seconds(Nanos time) { return static_cast<double>(time) / kSecond; }
 
@@ -41,6 +44,17 @@ bool Shedder::is_swamped(const Chain& chain) {
   return chain.busy > 0 && chain.load.lag > kSecond && chain.rate > std::max(kLeastRate, chain.peak / 2);
 }
 
+// A chain that skips its backlog is left out for a moment, and then has a shadow to get through.
+void Shedder::forget_unseen(Nanos now) {
+  std::erase_if(left_out_, [now](const auto& each) { return each.second.seen_at + kAftermath < now; });
+  std::erase_if(chains_, [&](const auto& each) {
+    if (each.second.seen_at == now) return false;
+    if (each.second.usual > kLeastRate) left_out_[each.first] = {now, each.second.usual};
+    shed_.erase(each.first);
+    return true;
+  });
+}
+
 Shedder::Strain Shedder::measure(Nanos now, std::span<const Load> loads) {
   const Nanos step = now - looked_at_;
   double rate = 0;
@@ -50,6 +64,7 @@ Shedder::Strain Shedder::measure(Nanos now, std::span<const Load> loads) {
   double missed = 0;
   // While any chain is shed the overload goes on, and a lag is not likely to pass by itself.
   const bool is_patient = shed_.empty() && std::ranges::none_of(loads, &Load::shed_elsewhere);
+  if (!is_patient || behind_) troubled_at_ = now;
   int waiting = 0;
   bool has_one_queue = false;
   pressed_ = false;
@@ -59,12 +74,16 @@ Shedder::Strain Shedder::measure(Nanos now, std::span<const Load> loads) {
     const Load last = std::exchange(chain.load, load);
     chain.seen_at = now;
     (is_watched(chain) ? chain.watched_at : chain.unwatched_at) = now;
+    if (const auto known = left_out_.find(load.chain); is_new && known != left_out_.end())
+      chain.usual = known->second.usual;
     if (is_new || load.packets < last.packets) continue;
     const auto packets = static_cast<double>(load.packets - last.packets);
     const double time = seconds(std::max<Nanos>(load.counted_through - last.counted_through, 0));
     const double memory = seconds(kMemory / haste_);
     chain.rate = (chain.rate * memory + packets) / (memory + time);
     chain.peak = std::max(is_watched(chain) && load.lag <= kBehind ? 0 : chain.peak, chain.rate);
+    if (now > troubled_at_ + kAftermath && load.lag <= kBehind / haste_)
+      chain.usual += (chain.rate - chain.usual) * seconds(step) / seconds(kUsualMemory + step);
     const auto follow = [&](double& mean, Nanos amount) {
       mean = (mean * memory + seconds(amount)) / (memory + seconds(step));
     };
@@ -78,7 +97,10 @@ Shedder::Strain Shedder::measure(Nanos now, std::span<const Load> loads) {
     if (is_patient && load.spent > 0 && now - load.lag <= chain.unwatched_at)
       continue;  // No cut shortens an old backlog.
     const bool has_eased = load.spent > 0 && chain.rate < chain.peak / 2;
-    if (is_patient && (load.settling || last.settling || has_eased) && load.lag < kMostLostToSettle) continue;
+    const bool settles = load.settling || last.settling;
+    const Nanos most_lost =
+        settles && chain.rate < kRisen * chain.usual ? kMostLostAtUsualRate : kMostLostToSettle;
+    if (is_patient && (settles || has_eased) && load.lag < most_lost) continue;
     pressed_ |= !load.settling && load.lag > kBehind / 2 && chain.busy > kBusy;
     judged += chain.rate;
     if (load.lag > kBehind) ++waiting;
@@ -88,8 +110,7 @@ Shedder::Strain Shedder::measure(Nanos now, std::span<const Load> loads) {
     if (packets > 0 && chain.unwatched_at + kSecond < now)
       missed += chain.rate * static_cast<double>(load.missed - last.missed) / packets;
   }
-  std::erase_if(chains_, [now](const auto& each) { return each.second.seen_at != now; });
-  std::erase_if(shed_, [this](ChainId id) { return !chains_.contains(id); });
+  forget_unseen(now);
   if (judged < 1) return {rate};
   return {rate, static_cast<Nanos>(lag / judged),
           static_cast<Nanos>((growth + missed * static_cast<double>(step)) / judged),
@@ -136,6 +157,7 @@ void Shedder::cut(double watched, Nanos now) {
     double need = 0;     // Of its watched chains,
     double backlog = 0;  // and of those that may have put the node behind.
     double rate = 0;
+    double usual = 0;
     std::set<std::pair<double, ChainId>> chains;
   };
   const auto time_needed = [](const Chain& chain) { return chain.busy / std::max(chain.pace, kSlowestPace); };
@@ -155,13 +177,19 @@ void Shedder::cut(double watched, Nanos now) {
     } else if (now < std::max(chain.watched_at, behind_since_) + kAftermath / haste_) {
       tenant.backlog += std::max(need, all * chain.rate / watched);
     }
+    tenant.usual += chain.usual;
     fastest = std::max(fastest, tenant.rate += chain.rate);
     most = std::max(most, tenant.need + tenant.backlog);
   }
   std::erase_if(tenants, [&](const auto& each) {
     const Tenant& tenant = each.second;
-    return tenant.chains.empty() || tenant.need + tenant.backlog < kSpared * most ||
+    return tenant.need + tenant.backlog < kSpared * most ||
            tenant.rate < std::min(kSlight * fastest, kLeastRate);
+  });
+  const auto has_risen = [](const auto& each) { return each.second.rate > kRisen * each.second.usual; };
+  const bool is_flood = std::ranges::any_of(tenants, has_risen);
+  std::erase_if(tenants, [&](const auto& each) {
+    return each.second.chains.empty() || (is_flood && !has_risen(each));
   });
   while (excess > 0 && !tenants.empty()) {
     const auto busiest = std::ranges::max_element(

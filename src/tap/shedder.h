@@ -13,7 +13,7 @@ namespace cw::tap {
 // Chooses the chains that go unwatched while a tap or a verifier has more packets than time. One missing
 // packet spoils a block, so it sheds whole chains for seconds, and those of the busiest tenant first. That is
 // the one that needs most time, or where time is not measured, has most packets. A tenant that is under half
-// as busy is spared.
+// as busy is spared. So is one that sends no more than usual, if another that is not spared does.
 //
 // Only a backlog that keeps growing is overload. One that a pause or a failover left is worked off whole.
 // It reads no clock. journal/shedding.md has the reasons for its figures.
@@ -55,6 +55,7 @@ class Shedder {
     Load load;  // Its tenant is valid only during a look.
     double rate = 0;
     double peak = 0;  // Of its rate, since it last kept up.
+    double usual = 0;  // Its mean before the node's present trouble.
     double busy = 0;  // The seconds that it takes in a second,
     double pace = 1;  // and those of its traffic that it gets through.
     Nanos seen_at = 0;
@@ -74,8 +75,14 @@ class Shedder {
     bool is_lone = false;  // One chain waits, and no other waits or is shed.
   };
 
+  struct LeftOut {
+    Nanos seen_at = 0;
+    double usual = 0;
+  };
+
   bool is_watched(const Chain& chain) const;
   static bool is_swamped(const Chain& chain);
+  void forget_unseen(Nanos now);
   Strain measure(Nanos now, std::span<const Load> loads);
   void cut(double watched, Nanos now);
   void admit(double watched, Nanos now);
@@ -83,6 +90,7 @@ class Shedder {
   double kept_;
   int haste_;
   std::map<ChainId, Chain> chains_;
+  std::map<ChainId, LeftOut> left_out_;
   std::set<ChainId> shed_;
   double room_ = 0;    // Packets a second, while any chain is shed.
   double cut_to_ = 0;  // The room at the last cut.
@@ -92,6 +100,7 @@ class Shedder {
   Nanos lost_ = 0;
   Nanos calm_since_ = 0;
   Nanos behind_since_ = 0;
+  Nanos troubled_at_ = kLongAgo;  // When it was last behind, or any chain was shed.
   bool behind_ = false;
   bool pressed_ = false;
 };

@@ -109,13 +109,38 @@ TEST_F(Shedding, Open_K85_N2924_TheStartOfAFloodMakesNoNeighbourLate) {
 }
 
 // A tap's cut leaves half of what it could watch.
-TEST_F(Shedding, Open_H908_ABusyNeighbourThatThereWasRoomForIsNotShed) {
+TEST_F(Shedding, H908_ABusyNeighbourThatThereWasRoomForIsNotShed) {
   shedder = Shedder(0.5);
   chains = {{"neighbour", 150'000}, {"flooder", 1000}};
   run(5 * kSecond);
   chains[1].rate = 250'000;
   run(10 * kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(ever_shed, testing::ElementsAre(1)), "");
+  EXPECT_THAT(ever_shed, testing::ElementsAre(1));
+}
+
+TEST_F(Shedding, H908_NorIsItIfTheFloodHasManyChains) {
+  shedder = Shedder(0.5);
+  chains.assign(11, {"flooder", 100});
+  chains[0] = {"neighbour", 150'000};
+  run(5 * kSecond);
+  for (Chain& chain : std::span(chains).subspan(1)) chain.rate = 25'000;
+  run(60 * kSecond);
+  EXPECT_THAT(ever_shed, testing::AllOf(testing::Not(IsEmpty()), testing::Each(testing::Gt(0))));
+}
+
+TEST_F(Shedding, H908_ASteadyTenantIsShedIfThatIsNotEnough) {
+  chains = {{"quiet", 600}, {"steady", 150'000}, {"flooder", 1000}};
+  run(10 * kSecond);
+  chains[2].rate = 250'000;
+  capacity = 100'000;
+  run(10 * kSecond);
+  EXPECT_THAT(ever_shed, testing::ElementsAre(1, 2));
+}
+
+TEST_F(Shedding, H908_ASecondFloodIsShedToo) {
+  chains = {{"quiet", 600}, {"flooder", 400'000}, {"another", 300'000}};
+  run(5 * kSecond);
+  EXPECT_THAT(ever_shed, testing::ElementsAre(1, 2));
 }
 
 TEST_F(Shedding, EndsWithinASpanOfTheFlood) {
@@ -242,7 +267,7 @@ TEST_F(VerifierShedding, H907_AChainStaysWatchedAfterABurstThoughItsShadowIsDear
   EXPECT_THAT(chains[0].backlog, IsEmpty());
 }
 
-TEST_F(VerifierShedding, Open_H907_SoItDoesIfItTakesMostOfACore) {
+TEST_F(VerifierShedding, H907_SoItDoesIfItTakesMostOfACore) {
   shadow_cost = 7;  // As measured.
   chains = {{"a", 300'000, 2e-6}};
   run(5 * kSecond);
@@ -252,7 +277,28 @@ TEST_F(VerifierShedding, Open_H907_SoItDoesIfItTakesMostOfACore) {
   run(40 * kSecond);
   chains[0].unwatched = 0;
   run(60 * kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(chains[0].unwatched, 0), "");
+  EXPECT_EQ(chains[0].unwatched, 0);
+}
+
+TEST_F(VerifierShedding, H907_SoItDoesAfterASkip) {
+  shadow_cost = 7;
+  chains = {{"a", 300'000, 2e-6}};
+  run(10 * kSecond);
+  shedder.look(now, {});
+  now += Shedder::kLookEvery;
+  chains[0].shadow_until = now + 3 * kSecond;
+  run(60 * kSecond);
+  EXPECT_EQ(chains[0].unwatched, 0);
+}
+
+TEST_F(VerifierShedding, H907_AFloodThatGoesOnGetsNoSuchTime) {
+  chains = {{"a", 300'000, 2e-6}};
+  run(5 * kSecond);
+  chains[0].rate = 1'500'000;
+  for (int second = 0; second < 120; ++second) {
+    run(kSecond);
+    ASSERT_LT(chains[0].backlog.size() * Shedder::kLookEvery, 8 * kSecond);
+  }
 }
 
 TEST_F(VerifierShedding, H907_ABurstThatIsOverIsWorkedOffWhole) {
