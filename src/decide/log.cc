@@ -14,7 +14,7 @@ void Log::add(std::span<const Sighting> sightings) {
   if (sightings.empty()) return;
   // Runs come one by one, and about as many as before the last tick. Growing for each would copy them all.
   if (sightings_.back_free_capacity() < sightings.size())
-    sightings_.reserve_back(std::max(2 * sightings_.size() + sightings.size(), usual_ + usual_ / 4));
+    renew(sightings_, std::max(2 * sightings_.size() + sightings.size(), usual_ + usual_ / 4));
   const auto first =
       sightings_.insert(sightings_.end(), sightings.data(), sightings.data() + sightings.size());
   Nanos lo = std::max(lo_, through_ + 1);

@@ -8,6 +8,16 @@ namespace cw::decide {
 template <typename T>
 using Queue = boost::container::devector<T>;
 
+// Moves its items to the start of a block of that capacity. reserve_back() would also keep the room of all
+// that has been popped.
+template <typename T>
+void renew(Queue<T>& queue, size_t capacity) {
+  Queue<T> renewed;
+  renewed.reserve_back(capacity);
+  renewed.insert(renewed.end(), queue.data(), queue.data() + queue.size());
+  queue = std::move(renewed);
+}
+
 // Takes `count` items off the front, and gives back what a flood has left unused.
 template <typename T>
 void pop(Queue<T>& queue, size_t count) {

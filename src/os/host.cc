@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <boost/asio/ip/address.hpp>
 #include <fstream>
+#include <sstream>
 
 namespace cw::io {
 
@@ -31,6 +32,7 @@ size_t usable_cores() {
 }
 
 size_t usable_memory(const std::filesystem::path& root) {
+  constexpr size_t kMappedForEachUsed = 2;  // A `ulimit` also counts what the allocator has emptied.
   auto bytes = static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
   std::ifstream groups(root / "proc/self/cgroup");
   for (std::string line; std::getline(groups, line);) {
@@ -39,6 +41,14 @@ size_t usable_memory(const std::filesystem::path& root) {
     for (const auto& part : "." / std::filesystem::path(line.substr(3)).relative_path()) {
       group /= part;
       if (size_t limit = 0; std::ifstream(group / "memory.max") >> limit) bytes = std::min(bytes, limit);
+    }
+  }
+  std::ifstream limits(root / "proc/self/limits");
+  for (std::string line; std::getline(limits, line);) {
+    for (const std::string_view name : {"Max data size", "Max address space"}) {
+      size_t limit = 0;
+      if (line.starts_with(name) && std::istringstream(line.substr(name.size())) >> limit)
+        bytes = std::min(bytes, limit / kMappedForEachUsed);
     }
   }
   return bytes;

@@ -16,8 +16,8 @@ bool is_ip_address(const std::string& host);
 // The cores that the process may run on.
 size_t usable_cores();
 
-// The machine's bytes of memory, or the lowest `memory.max` of the process's control group and those above
-// it.
+// The machine's bytes of memory, or the lowest limit on the process: a `memory.max` of its control group or
+// one above it, or a `ulimit` on its data or address space.
 size_t usable_memory(const std::filesystem::path& root = "/");
 
 }  // namespace cw::io

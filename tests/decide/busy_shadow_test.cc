@@ -57,5 +57,30 @@ TEST_P(BusyShadow, H907_AnInjectionJustAfterItIsTold) {
   EXPECT_THAT(out_.findings, testing::ElementsAre(testing::Field(&Finding::kind, Kind::kInject)));
 }
 
+// One tap's log is always some ticks ahead of the other's, so the core never empties it.
+TEST(BusyCore, N3301_KeepsNoRoomForWhatItHasDecided) {
+  constexpr Nanos kApart = 10 * kMicrosecond;
+  constexpr Nanos kAhead = 5 * kTick;
+  Core core(Chain(1), 0);
+  Output out;
+  const auto add_tick = [&](uint8_t point, Nanos end) {
+    std::vector<Sighting> sightings;
+    for (Nanos time = end - kTick + kApart; time <= end; time += kApart) {
+      const uint64_t name = time * 0x9e37'79b9'7f4a'7c15;
+      sightings.push_back({{name, name}, time, time});
+    }
+    core.add({point}, sightings);
+    core.reach({point}, end);
+  };
+  size_t most = 0;
+  for (Nanos end = kTick; end < 5 * kSecond; end += kTick) {
+    add_tick(1, end);
+    if (end > kAhead) add_tick(0, end - kAhead);
+    core.advance(out, 1);
+    most = std::max(most, core.bytes());
+  }
+  EXPECT_LT(most, 4 * (kAhead / kApart) * sizeof(Sighting));
+}
+
 }  // namespace
 }  // namespace cw::decide

@@ -23,5 +23,16 @@ TEST(UsableMemory, IsTheLowestLimitOfTheGroupAndThoseAboveIt) {
   EXPECT_EQ(usable_memory(root.path()), 2'000'000);
 }
 
+TEST(UsableMemory, N2925_StaysWithinAUlimit) {
+  const TempFolder root;
+  ASSERT_TRUE(write_file(root.path() / "proc/self/limits",
+                         "Limit                     Soft Limit           Hard Limit           Units\n"
+                         "Max data size             6000000              8000000              bytes\n"
+                         "Max stack size            1000                 unlimited            bytes\n"
+                         "Max address space         unlimited            unlimited            bytes\n",
+                         Sync::kNo));
+  EXPECT_EQ(usable_memory(root.path()), 3'000'000);
+}
+
 }  // namespace
 }  // namespace cw::io

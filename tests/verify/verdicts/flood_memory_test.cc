@@ -91,6 +91,25 @@ TEST_F(FloodMemory, IfItWaitsInAQueue) {
   expect_within_limit();
 }
 
+// The shadow of a skip is the dearest time for a busy chain, and a skip for its sake only makes another.
+TEST(BusyChain, Open_N3300_IsWatchedAgainAfterASkipForMemory) {
+  PlayedChain chain;
+  verify::VerifierService& service = chain.verifier->program<SimVerifier>()->service;
+  auto send = [&, sent = 0U](Nanos time) mutable {
+    constexpr Nanos kApart = 20 * kMicrosecond;
+    chain.send([&](uint32_t) { return numbered(sent++); }, kApart, time);
+    return service.stats().backlogs_skipped;
+  };
+  constexpr size_t kEnough = 64 << 20;
+  service.limit_memory(kEnough);
+  ASSERT_EQ(send(2 * kSecond), 0);
+  service.limit_memory(1 << 20);
+  ASSERT_GT(send(kSecond), 0);
+  service.limit_memory(kEnough);
+  const uint64_t skips = send(2 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(send(3 * kSecond), skips), "");
+}
+
 // Each chain remembers its lost packets, and none holds enough to be heavy.
 TEST(LightChains, Open_K59_CountTowardTheLimitTogether) {
   if (heap_bytes() == 0) GTEST_SKIP() << "this build has another allocator";
