@@ -48,3 +48,5 @@ The first try mended these, and a cost in successors is no reason to drop it. It
 
 **What closed it at last.** The first try is back, for clusters that may have run a release before 0.5.0. One that began with 0.5.0 is known by its revision, which has not leapt, or by its first chain's author.
 `Upgrade.N915_OrHasLostPartOfItsHistory` and `N915_NamesNoChainIfPathsWereAlwaysFixed` are new, and were not run without the fix. A second model saw that our first form of it went by `last_dropped`, which no release has stored. It now goes by a full history.
+
+**Review,** by a second model. It holds, by reading. A full history stays full, so the three cases are named. The changed test of a freed chain now expects every chain, and a new one guards the clusters that need none named.
