@@ -1,6 +1,6 @@
 # N2520: After `normalize` is withdrawn, the simulator's audit goes on treating the chain's empty segments as lookalikes.
 
-Status: open
+Status: fixed
 Class: TEST
 
 **Found by.** A developer (a model), in the simulator's bursts of changes. It has not been shown on the real programs.
@@ -21,3 +21,6 @@ That left 3 of 400 seeds, in which the audit did not know that bare acknowledgem
 The audit is now looser than it need be, so this is open again. `is_tied` is never cleared, though the next change of settings withdraws `normalize`. For the rest of that run, empty segments have the looser bounds on policy drops and count as lookalikes. That should end once the permission has.
 It was found as: "In the simulator, a function that is allowed `normalize` and changes nothing is now and then accused of altering or dropping a TCP segment."
 Seed 4 is back in the test.
+
+**The audit is mended.** Empty segments count as lookalikes only until 3 s after the witness takes settings without `normalize`. The witness still logs in a real one's order afterwards, so no seed's story has moved.
+`Lookalikes.N2520_*` has it. It uses a call that is new, so it was not run without the fix.

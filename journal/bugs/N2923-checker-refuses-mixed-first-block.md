@@ -1,6 +1,6 @@
 # N2923: The lab's checker counts a wrong verdict when a flow's first block holds two connections.
 
-Status: open
+Status: fixed
 Class: TEST
 
 **Found by.** A developer (a model), in one run of `bench overload --seed 1`.
@@ -9,6 +9,6 @@ Class: TEST
 
 **Cause,** by reading. The API names no connection for a block that two have shared by one tag, and `BlockOrder` demands one of a flow's first block. That this block was such a one was not shown.
 
-**Fix.** None was tried. The checker needs the connection to find the block's packets.
+**Fix.** The checker knows which connections share a tag. It gives such a block the packets of a tag that two connections have within its time, and checks its counts as usual. If there is no such tag, it objects as before.
 
-**Test.** `BlockOrder.Open_N2923_*`.
+**Test.** `CheckerTest.N2923_*`. The first run left no record, so it could not be judged again.

@@ -10,6 +10,22 @@
 
 namespace cw::lab {
 
+// The connection of a packet that may have opened the block, and whose tag another has within it. Or 0.
+uint64_t ChainChecker::find_mixed(const Verdict& verdict) {
+  std::vector<Departure*> packets;
+  departures_.find(verdict.first_time, verdict.last_time, packets);
+  for (const Departure* first : packets) {
+    if (first->owned || !first->may_be_in(verdict.first_time, verdict.first_time)) continue;
+    const std::vector<uint64_t> kin = ids_.kin(first->connection);
+    const auto shares_its_tag = [&](const Departure* other) {
+      const uint64_t difference = other->connection ^ first->connection;
+      return difference != 0 && ((difference & ids_.flow_mask()) == 0 || std::ranges::binary_search(kin, other->connection));
+    };
+    if (std::ranges::any_of(packets, shares_its_tag)) return first->connection;
+  }
+  return 0;
+}
+
 void ChainChecker::gather(Block& block) {
   const auto& [verdict, read, connection, home, next_try] = block.reading;
   const bool pool = verdict.flow == kPoolFlow;
@@ -130,6 +146,10 @@ bool ChainChecker::judge(const Reading& reading, bool last_chance) {
     return true;
   }
   block_.reading = reading;
+  if (verdict.flow != kPoolFlow && reading.connection == 0) {
+    block_.reading.connection = find_mixed(verdict);
+    if (block_.reading.connection == 0) return violation("block_order", verdict, "its flow names no connection"), true;
+  }
   gather(block_);
   const Bounds bounds = bounds_of(block_);
   if (!last_chance && (verdict.packets < bounds.least_packets || verdict.policy_drops < bounds.least_blocked))

@@ -36,9 +36,9 @@ Result<uint64_t> BlockOrder::add(const Verdict& verdict, const ConnectionIds& id
     return fail(Code::kInvalid, "its flow had been closed");
   if (may_skip ? verdict.block < expected : verdict.block != expected)
     return fail(Code::kInvalid, "block {} was due", expected);
-  if (verdict.flow >= kFirstOwnFlow && flow.connection == 0 && !verdict.open_ended) {
+  const bool may_be_mixed = verdict.block == 0 && ids.has_tags();
+  if (verdict.flow >= kFirstOwnFlow && flow.connection == 0 && !verdict.open_ended && !may_be_mixed)
     return fail(Code::kInvalid, "its flow names no connection");
-  }
   return flow.connection;
 }
 

@@ -99,6 +99,7 @@ class ChainChecker {
 
   void judge_readings(Nanos now);
   bool judge(const Reading& reading, bool last_chance);
+  uint64_t find_mixed(const Verdict& verdict);
   void gather(Block& block);
   static bool is_sure(const Block& block, const Departure& packet);
   static Bounds bounds_of(const Block& block);

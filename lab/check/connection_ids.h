@@ -26,6 +26,8 @@ class ConnectionIds {
   // each key was in force is not known, so their packets may be in its flow or not.
   std::vector<uint64_t> kin(uint64_t number) const;
 
+  bool has_tags() const { return tags_ != nullptr; }
+
   // The bits in which the numbers of connections agree if they share a flow under the first key.
   uint64_t flow_mask() const { return tags_ ? UINT32_MAX : UINT64_MAX; }
 

@@ -210,6 +210,10 @@ std::shared_ptr<void> Cluster::boot_tap(Node& node, const node::Membership& memb
   const auto on_chain = [this, &node](const pb::Chain& chain) {
     chains_[chain.id() - 1].path.note_new_log();
     if (node.spec.role() == Role::TAGGER) chains_[chain.id() - 1].path.set_key(chain.key());
+    for (const pb::Function& function : chain.functions()) {
+      if (function.witness().node() == node.spec.name())
+        chains_[chain.id() - 1].path.note_permissions(*node.process, permissions_of(function));
+    }
   };
   const auto program = std::make_shared<TapProgram>(process, membership, send, tap_sizes_, on_chain);
   return {program, &program->tap};

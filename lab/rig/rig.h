@@ -49,6 +49,7 @@ class Rig {
   sim::Process& tap(size_t place, size_t chain = 0) { return path(chain).tap(place); }  // The tagger is 0.
   sim::Process& verifier() { return *verifier_; }
   verify::VerifierStats verifier_stats() const;
+  SimPath& path(size_t chain = 0) { return chains_[chain].path; }
   History history() const { return chains_[0].path.history(); }
   MemoryLedger& ledger() { return ledger_; }
   MemoryLedger::Chain& saved(size_t chain = 0) { return ledger_.chains[chains_[chain].settings.id()]; }
@@ -71,7 +72,6 @@ class Rig {
     bool silent = false;
   };
 
-  SimPath& path(size_t chain = 0) { return chains_[chain].path; }
   void add_tap(Chain& owner, size_t place);
   void pass_on(sim::Process& process, const SimTap::Sent& sent);
   sim::Process& add_verifier(const std::string& address, bool second);

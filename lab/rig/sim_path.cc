@@ -2,6 +2,7 @@
 #include "lab/rig/sim_path.h"
 
 #include "lab/check/truth.h"
+#include "lab/rig/copy_groups.h"
 #include "lab/rig/sim_chain.h"
 #include "lab/traffic/frame.h"
 #include "lab/traffic/rewrite.h"
@@ -50,6 +51,14 @@ void SimPath::add_tap(sim::Process& process, const std::string& packet_address) 
   taps_.push_back({&process, packet_address});
 }
 
+// A verifier counts by a permission for as long as the function may hold a packet that entered under it.
+void SimPath::note_permissions(const sim::Process& witness, Permissions permissions) {
+  for (Place& place : taps_) {
+    if (place.process != &witness) continue;
+    place.normalizes_until = (permissions & kNormalize) != 0 ? kForever : std::min(place.normalizes_until, world_.now() + kLongestWait);
+  }
+}
+
 void SimPath::begin_traffic(Nanos end) {
   traffic_end_ = end;
   mix_start_ = world_.now();
@@ -95,7 +104,7 @@ void SimPath::send(const Offer& offer, uint32_t serial, std::optional<Tamper> ta
   history_.packets.back().unlogged = bypasses;
   history_.packets.back().renumbered =
       (std::ranges::count(layout_.functions, Translation::kEverything, &FunctionSettings::translation) > 0 ||
-       std::ranges::any_of(taps_, &Place::is_tied)) &&
+       std::ranges::any_of(taps_, [&](const Place& each) { return world_.now() <= each.normalizes_until; })) &&
       packet::Shape(packet::parse(Bytes(flight.datagram).subspan(packet::kVxlanSize))).size == 0;
   if (bypasses) return enter_link({0, 1}, std::move(flight));
   enter_tap(0, tap::Side::kIn, std::move(flight));

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/permissions.h"
 #include "lab/path/path.h"
 #include "lab/path/tamperer.h"
 #include "lab/rig/audit.h"
@@ -89,7 +90,12 @@ class SimPath {
 
   void set_mishaps(const Mishaps& mishaps) { settings_.mishaps = mishaps; }
   // The witness at this place may be told that its function has `normalize`.
-  void set_tied(size_t place) { taps_[place].is_tied = true; }
+  void set_tied(size_t place) {
+    taps_[place].is_tied = true;
+    taps_[place].normalizes_until = kForever;
+  }
+  // Call it when a witness takes the chain's settings.
+  void note_permissions(const sim::Process& witness, Permissions permissions);
 
   // The share of packets that each tap after the tagger loses, and counts.
   void set_overflow(double share) { overflow_ = share; }
@@ -123,6 +129,7 @@ class SimPath {
     std::multimap<std::pair<tap::Side, uint32_t>, Flight> inside;  // By fingerprint, oldest first.
     size_t unread = 0;                                             // In a paused passive tap's ring.
     bool is_tied = false;
+    Nanos normalizes_until = kLongAgo;  // On the world's clock.
   };
 
   // From one place to a later one: the next, unless a function has been taken out.

@@ -618,12 +618,6 @@ TEST_F(CheckerTest, LetsFlowsGoOnAfterTheRecordOfAGapButSkipNothingMore) {
 }
 
 // The API names no connection for a block that two have shared.
-TEST(BlockOrder, Open_N2923_TakesAFlowWhoseFirstBlockIsOfTwoConnections) {
-  BlockOrder order;
-  const bool is_taken = static_cast<bool>(order.add({.log = 1, .flow = kFirstOwnFlow}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_taken), "");
-}
-
 TEST(BlockOrder, LetsOnlyAFlowThatMayHaveLivedInAGapSkipNumbers) {
   BlockOrder order;
   ASSERT_TRUE(order.add({.log = 1, .last_time = kStart, .reason = Reason::kTapBlind, .open_ended = true}));
@@ -942,6 +936,23 @@ TEST_F(CheckerTest, AllowsOnlyAPacketWithTheSameTagInAnothersFlow) {
   const Tally tally = check();
   EXPECT_THAT(tally.examples, IsEmpty());
   EXPECT_EQ(tally.shared_tags, 1);
+}
+
+TEST_F(CheckerTest, N2923_LetsAFlowNameNoConnectionOnlyIfTwoShareItsFirstBlock) {
+  ids_ = ConnectionIds(*cw::Key::from_bytes(std::string(cw::Key::kSize, 'k')));
+  for (uint32_t i = 0; i < kPackets; ++i) truth_.packets[i].connection = ids_.of(connection_of(i));
+  // Such a block ends its flow, so the call goes on in another.
+  for (Verdict& verdict : verdicts_) {
+    if (verdict.flow == kCallFlow && verdict.block > 0) ++verdict.flow, --verdict.block;
+  }
+  verdict_of(kRoundPackets).connection = std::exchange(verdict_of(0).connection, std::nullopt);
+  EXPECT_THAT(check().violations, Contains(Key("block_order")));
+
+  truth_.packets[51].connection = ids_.of(connection_of(0)) ^ uint64_t { 1 } << 40;
+  --verdict_of(51).packets;
+  EXPECT_THAT(check().violations, Contains(Key("packet_count")));
+  ++verdict_of(0).packets;
+  EXPECT_THAT(check().examples, IsEmpty());
 }
 
 TEST_F(CheckerTest, GivesAFindingToARealDropBeforeAPacketThatARemoteFirewallMayHaveBlocked) {

@@ -1,4 +1,6 @@
 // The audit must pass right verdicts, and catch each wrong one planted among them.
+#include <ranges>
+
 #include "tests/verify/verdicts/expect.h"
 
 namespace cw::lab {
@@ -8,6 +10,24 @@ using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
+
+TEST(Lookalikes, N2520_EndOnceAWitnessNoLongerHasNormalize) {
+  Rig rig({.rate = 500});
+  const auto sends_any = [&](Nanos time) {
+    const size_t before = rig.history().packets.size();
+    rig.run_traffic(time);
+    const History history = rig.history();
+    return std::ranges::any_of(history.packets | std::views::drop(before), &History::Packet::renumbered);
+  };
+  EXPECT_FALSE(sends_any(2 * kSecond));
+  rig.path().set_tied(1);
+  rig.path().note_permissions(rig.tap(1), kNormalize);
+  rig.path().note_permissions(rig.tap(2), 0);
+  rig.run_traffic(5 * kSecond);
+  rig.path().note_permissions(rig.tap(1), 0);
+  EXPECT_TRUE(sends_any(4 * kSecond));
+  EXPECT_FALSE(sends_any(2 * kSecond));
+}
 
 // Two identical packets, 5 ms apart and each in a block of its own. The first is dropped.
 class DroppedTwin : public testing::Test {
