@@ -1,6 +1,6 @@
 # N3061: A blocked packet that a link copies round both a NAT and the firewall behind it reads as an injection, and its block may be clean.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 74e59a0b.
@@ -9,6 +9,12 @@ Class: CLEAN
 The first link copied 20 packets to the exit, 200 ms after the firewall had blocked them. All read `inject`, and 20 and 19 of their blocks were vouched for (2 runs). With a plain function for the NAT, all were `reroute` (2 runs).
 After the chain's first half minute, 1 and 0 were vouched for (2 runs), and in a like run `or` had no `reroute`. `normalize` did as `nat`. 518afbab has it too (2 runs).
 
-**Cause.** Only read. The copy has the name from before the NAT, and the firewall knows the packet only by the later one. `Counter::trace` compares just those. The NAT has let the packet out, so it holds nothing that fits.
+**Cause.** The copy has the name from before the NAT, and the firewall knows the packet only by the later one. The NAT has let the packet out, so it holds nothing that fits.
 
-**Test.** `tests/finds/history/copy_round_nat_and_firewall_reads_clean.py`, which is expected to fail.
+**Fix.** The core keeps the digest with which each undecided packet entered a function that rewrites. An extra packet is compared with those too. A firewall recalls them for what it has blocked, so a late copy is still a `reroute`.
+This replaces the 32 bits that were kept for functions with several instances, which a new key did not rename.
+
+**Cost.** Only behind such a function: 8 bytes for each undecided packet, and a second name for each blocked one. In a tick with extra packets, each packet inside a later hop is followed up the chain.
+Checkpoints no longer hold a label for any sighting but a tagger's.
+
+**Test.** `OtherWays.N3061_*`, with retries, a save and a new key. The tester's script passed on the real programs (2 runs).

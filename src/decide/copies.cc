@@ -47,7 +47,8 @@ void Copies::transfer(Archive& archive, Fates& fates, size_t hops) {
   if (has_detour) {
     if (!detour) detour.emplace();
     archive.number(detour->hop, static_cast<uint8_t>(hops - 1));
-    archive.time(detour->at);
+    for (Nanos* time : {&detour->at, &detour->reached}) archive.time(*time);
+    archive.name(detour->digest);
     detour->suspicion.transfer(archive, hops);
   }
   if (has_hidden) archive.number(hidden);

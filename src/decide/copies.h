@@ -15,7 +15,9 @@ using Few = boost::container::small_vector<T, 1>;
 struct Detour {
   uint8_t hop = 0;
   Nanos at = 0;
-  Ending suspicion;  // With the hop that the packet has reached.
+  uint64_t digest = 0;  // The copy's.
+  Ending suspicion;     // With the hop that the packet has reached...
+  Nanos reached = 0;    // ...by this time.
 };
 
 // A class: the packets in one hop that it cannot tell apart, since it last held none of them.
@@ -58,7 +60,7 @@ struct Copies {
   Nanos suspect_until = kLongAgo;
   uint32_t suspects = 0;
   Ending suspicion;
-  std::optional<Detour> detour;  // It goes on with the next of them to leave.
+  std::optional<Detour> detour;
 
   bool mixed = false;   // They came from several sources.
   bool shared = false;  // They are of several connections.
@@ -73,6 +75,9 @@ struct Copies {
   bool is_past(uint32_t index, Cutoff cutoff) const {
     return index < size() && cutoff.covers(entries[index].lo, entries[index].hi);
   }
+
+  // Until a cut or its limit, any exit may be that packet's, however many copies have overtaken it.
+  bool holds_detour() const { return detour && open < size() && entries[open].lo <= detour->reached; }
 
   // Where the open entries end that may have come by then.
   uint32_t entered_by(Nanos time) const {

@@ -193,6 +193,23 @@ uint64_t Counter::entered_as(const Sighting& exit) const {
   return !is_known(name) && is_known(exit.alias) ? exit.alias : name;
 }
 
+// An exit is about to take an entry of one class, and may as well be of the other. So it shows no order, and
+// the entry that it leaves may be the one that has left unlogged.
+void Counter::confuse(uint64_t taken, uint64_t left) {
+  for (const uint64_t key : {taken, left}) {
+    if (const auto single = singles_.find(key); single != singles_.end()) {
+      unfold(key, single->second);
+      singles_.erase(single);
+    }
+    classes_.at(key).mixed = true;
+  }
+  const Nanos lo = classes_.at(taken).born;
+  if (lo > exit_gaps_.widest().until) return;
+  Copies& copies = classes_.at(left);
+  copies.born = std::min(copies.born, lo);
+  for (Copies::Entry& entry : copies.entries) entry.lo = std::min(entry.lo, lo);
+}
+
 void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
   last_exit_ = exit.hi;
   if (exit.role == Sighting::kUntied) return;
@@ -209,10 +226,14 @@ void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
   }
   const uint64_t name = entered_as(exit);
   const uint64_t key = key_of(name, exit.envelope, exit.ttl);
-  if (exit.other_envelope != 0 && !holds(key)) {
+  if (exit.other_envelope != 0) {
     Sighting other = exit;
     other.envelope = std::exchange(other.other_envelope, 0);
-    if (holds(key_of(entered_as(other), other.envelope, other.ttl))) return leave(other, id, tick);
+    if (const uint64_t other_key = key_of(entered_as(other), other.envelope, other.ttl); holds(other_key)) {
+      // Whatever can be a plain link's packet can be its routed twin too, but not the other way round.
+      if (holds(key)) exit.is_other_plain ? confuse(other_key, key) : confuse(key, other_key);
+      if (!holds(key) || exit.is_other_plain) return leave(other, id, tick);
+    }
   }
   if (const auto single = singles_.find(key); single != singles_.end()) {
     const bool has_passed = pass_single(single->second, exit, id, tick);
@@ -240,8 +261,7 @@ void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
   if (copies != nullptr && copies->must < copies->size()) {
     tick.fates.set_above(id, copies->entries[copies->must].id, copies->entered > 1 || was_recalled);
   }
-  if (copies != nullptr && copies->detour)
-    tick.detours.emplace(exit.digest, *std::exchange(copies->detour, std::nullopt));
+  if (copies != nullptr && copies->holds_detour()) tick.detours.emplace(exit.digest, *copies->detour);
   if (copies != nullptr && kind_ == Hop::kFunction && copies->health == Health::kHealthy) {
     copies->steep |= exit.ttl + kMostRouters < copies->least_ttl;
   }

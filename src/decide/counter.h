@@ -90,7 +90,7 @@ class Counter {
   // Gives its packets the detours that they bring from the hops above.
   void take_detours(Tick& tick);
   // Gives them those that this tick's strangers of later hops show.
-  void find_detours(std::span<const Stranger> below);
+  void find_detours(std::span<const Stranger> below, Tick& tick);
 
   // Marks the classes that this tick's strangers may have come from. `own` are those of this instance.
   void trace(std::span<Stranger> own, std::span<Stranger> below);
@@ -169,7 +169,7 @@ class Counter {
   size_t inside() const { return inside_; }
   size_t recalled() const {
     return std::max(
-        {recall_.size(), held_.size(), expected_.size(), lost_.size(), owed_.size(), displaced_.size()});
+        {recall_.size(), held_.size(), expected_.size(), lost_.size(), owed_.size(), owed_as_.size(), displaced_.size()});
   }
   size_t unindexed() const { return recall_.size() - recall_.indexed(); }
   size_t bytes() const;
@@ -222,6 +222,7 @@ class Counter {
 
   bool knows(uint64_t name, const Sighting& exit) const;
   uint64_t entered_as(const Sighting& exit) const;
+  void confuse(uint64_t taken, uint64_t left);
   bool pass_single(const Single& single, const Sighting& exit, Id id, Tick& tick);
   void unfold(uint64_t key, const Single& single);
   // Makes Copies of those singles.
@@ -270,6 +271,8 @@ class Counter {
   Nanos longest_hold() const { return rules_.may_drop ? kLateLimit : kStallLimit; }
   void transfer_gaps(Archive& archive);
   void transfer_lists(Archive& archive, Nanos now);
+  void for_each_named(const auto& by_digest, const Fates& fates, const auto& visit);
+  void add_detour(Copies& copies, Detour detour, Nanos now);
   bool was_silent_on(const Copies::Entry& entry) const;
   bool give_clue(Copies& copies, uint32_t index, Tick& tick);
   Ending ending(Fate fate, Cause cause = 0) const { return {fate, static_cast<uint8_t>(hop_), cause}; }
@@ -310,6 +313,7 @@ class Counter {
   Recall expected_;
   // With `may_drop`: the entries that have paid for no exit. Each can for as long as it may be held itself.
   Recall owed_;
+  Recall owed_as_;  // The digests that those had before they were rewritten.
   // What was proven missing. If it comes out while a copy is inside, it takes that one's place, and so on...
   Recall lost_;
   Recall displaced_;  // ...so as many of the newest copies may be inside, until they are overdue.

@@ -1,6 +1,7 @@
 // What a hop does as time passes: it gives up on entries, and finds those that turned up elsewhere.
 #include <algorithm>
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <ranges>
 
 #include "decide/counter.h"
 
@@ -16,47 +17,60 @@ boost::container::small_vector<uint64_t, 2> names_of(uint64_t name, const NextNa
   return {name};
 }
 
-// What a stranger makes of a packet that it may be.
-Ending suspicion_from(const Stranger& stranger, Fate fate, uint8_t hop) {
-  if (!stranger.excused && !stranger.near_gap) return {fate, hop};
+// What a stranger makes of a packet that it may be. If a link above owes a copy, the finding will be about that one.
+Ending suspicion_from(const Stranger& stranger, bool has_its_bytes, uint8_t hop) {
+  if (!stranger.excused && !stranger.near_gap) return {stranger.is_owed && has_its_bytes ? Fate::kCopies : Fate::kMissing, hop};
   return {Fate::kGap, hop, stranger.forgot ? kMayBeOld : stranger.cause};
 }
 
 }  // namespace
 
-void Counter::take_detours(Tick& tick) {
-  unfold_if([&](const Single& single) { return tick.detours.contains(single.names.digest); });
-  for (auto& [key, copies] : classes_) {
-    const auto found = tick.detours.find(copies.names.digest);
-    if (found == tick.detours.end() || found->second.hop <= hop_ || found->second.suspicion.hop >= hop_)
-      continue;
-    copies.detour = found->second;
-    copies.detour->suspicion.hop = hop_;
-    if (owes(copies)) continue;
-    copies.turned_up = true;
-    if (copies.suspects++ == 0) copies.suspect_from = copies.detour->at;
-    copies.suspect_until = tick.now;
-    copies.suspicion.worsen(copies.detour->suspicion);
+// Visits each class with what `by_digest` has for its digest, or for one that a packet of it had further up.
+void Counter::for_each_named(const auto& by_digest, const Fates& fates, const auto& visit) {
+  unfold_if([&](const Single& single) {
+    bool is_named = by_digest.contains(single.names.digest);
+    fates.for_earlier_digests(single.id, [&](uint64_t digest) { is_named |= by_digest.contains(digest); });
+    return is_named;
+  });
+  for (Copies& copies : classes_ | std::views::values) {
+    const auto look_up = [&](uint64_t digest) {
+      if (const auto found = by_digest.find(digest); found != by_digest.end()) visit(copies, found->second);
+    };
+    look_up(copies.names.digest);
+    for (uint32_t i = copies.open; i < copies.size(); ++i) fates.for_earlier_digests(copies.entries[i].id, look_up);
   }
 }
 
-void Counter::find_detours(std::span<const Stranger> below) {
-  boost::unordered_flat_map<uint64_t, const Stranger*> by_digest;
+void Counter::add_detour(Copies& copies, Detour detour, Nanos now) {
+  detour.suspicion.hop = hop_;
+  detour.reached = now;
+  copies.detour = detour;
+  if (owes(copies)) return;
+  copies.turned_up = true;
+  if (copies.suspects++ == 0) copies.suspect_from = detour.at;
+  copies.suspect_until = now;
+  copies.suspicion.worsen(detour.suspicion);
+}
+
+void Counter::take_detours(Tick& tick) {
+  for_each_named(tick.detours, tick.fates, [&](Copies& copies, const Detour& detour) {
+    if (detour.hop > hop_ && detour.suspicion.hop < hop_) add_detour(copies, detour, tick.now);
+  });
+}
+
+void Counter::find_detours(std::span<const Stranger> below, Tick& tick) {
+  boost::unordered_flat_map<uint64_t, Detour> by_digest;
   for (const Stranger& stranger : below) {
     // Beside a gap of its own it is likelier the packet itself.
-    if (!stranger.at_mirror &&
-        !(stranger.near_gap && stranger.seen.lo <= exit_gaps_.widest().until + kStallLimit))
-      by_digest[stranger.names.digest] = &stranger;
+    if (stranger.at_mirror || (stranger.near_gap && stranger.seen.lo <= exit_gaps_.widest().until + kStallLimit))
+      continue;
+    by_digest[stranger.names.digest] = {static_cast<uint8_t>(stranger.hop), stranger.to, stranger.names.digest,
+                                        suspicion_from(stranger, true, hop_)};
   }
   if (by_digest.empty() || kind_ == Hop::kMirror) return;
-  unfold_if([&](const Single& single) { return by_digest.contains(single.names.digest); });
-  for (auto& [key, copies] : classes_) {
-    const auto found = by_digest.find(copies.names.digest);
-    if (found == by_digest.end() || copies.left >= copies.entered) continue;
-    const Stranger& stranger = *found->second;
-    copies.detour = {static_cast<uint8_t>(stranger.hop), stranger.to,
-                     suspicion_from(stranger, Fate::kMissing, hop_)};
-  }
+  for_each_named(by_digest, tick.fates, [&](Copies& copies, const Detour& detour) {
+    if (copies.left < copies.entered) add_detour(copies, detour, tick.now);
+  });
 }
 
 // A function that may drop leaves no missing half when its packet is altered or led round it. So a packet
@@ -73,7 +87,7 @@ void Counter::trace(std::span<Stranger> own, std::span<Stranger> below) {
     if (rules_.may_drop || !stranger.near_gap) by_name[name_of(stranger.names)].push_back(&stranger);
   }
   for (Stranger& stranger : below) {
-    if (!rules_.may_drop || stranger.at_mirror || !owed_.has(name_of(stranger.names))) continue;
+    if (!rules_.may_drop || stranger.at_mirror || !(owed_.has(name_of(stranger.names)) || owed_as_.has(stranger.names.digest))) continue;
     stranger.clue = Half::kBlocked;
     stranger.clue_hop = hop_;
     stranger.lone = false;
@@ -114,9 +128,7 @@ void Counter::trace(std::span<Stranger> own, std::span<Stranger> below) {
             rules_.translates() || index == &by_name || stranger->names.connection == copies.names.connection;
         if (copies.suspects++ == 0) copies.suspect_from = stranger->to;
         copies.suspect_until = std::max(copies.suspect_until, stranger->to);
-        // If a link above owes a copy, the finding will be about that one.
-        const Fate fate = stranger->is_owed && index == &by_name ? Fate::kCopies : Fate::kMissing;
-        copies.suspicion.worsen(suspicion_from(*stranger, fate, hop_));
+        copies.suspicion.worsen(suspicion_from(*stranger, index == &by_name, hop_));
         stranger->is_owed |= is_owed;
       }
     }
@@ -139,7 +151,9 @@ bool Counter::give_clue(Copies& copies, uint32_t index, Tick& tick) {
   if (copies.suspects == 0 || copies.entries[index].lo > copies.suspect_until) return false;
   Half half = half_of(copies, index, tick.now);
   if (copies.detour) half.from = std::min(half.from, copies.detour->at);
-  return tick.teller.add_clue(half, !rules_.may_drop, tick.fates);
+  if (tick.teller.add_clue(half, !rules_.may_drop, tick.fates)) return true;
+  return copies.detour && std::exchange(half.names.digest, copies.detour->digest) != half.names.digest &&
+         tick.teller.add_clue(half, !rules_.may_drop, tick.fates);
 }
 
 // Copies from several sources have no common order, so only the longest limit holds for them.
@@ -252,7 +266,11 @@ void Counter::expire_kept(Copies& copies, Limits limits, Tick& tick) {
       fate = ending(Fate::kGap, gaps.cause);
     } else if (copies.suspects > 0 && entry.lo <= copies.suspect_until) {
       fate = copies.suspicion;
-      if (due >= copies.must) give_clue(copies, due, tick);
+      if (due >= copies.must) {
+        give_clue(copies, due, tick);
+      } else if (copies.must < copies.size() && copies.holds_detour() && give_clue(copies, due, tick)) {
+        copies.detour.reset();  // The exit that it took was a later copy's.
+      }
     } else if (rules_.owes(entry.lo, entry.hi)) {
       fate = ending(Fate::kCopies);  // It may have blocked only a copy of another time.
     } else if (was_silent_on(entry)) {
@@ -261,7 +279,12 @@ void Counter::expire_kept(Copies& copies, Limits limits, Tick& tick) {
       tick.teller.add_blocked(hop_, entry.id, tick.fates);
     }
     if (due >= copies.may) recall(copies, entry.hi, tick.now);
-    if (due >= copies.must) owed_.add(name_of(copies.names), entry.hi, tick.now);
+    if (due >= copies.must) {
+      owed_.add(name_of(copies.names), entry.hi, tick.now);
+      tick.fates.for_earlier_digests(entry.id, [&](uint64_t digest) {
+        if (digest != name_of(copies.names)) owed_as_.add(digest, entry.hi, tick.now);
+      });
+    }
     if (fate.fate == Fate::kVouched) continue;
     claim(copies, due, ending(copies.spoilt ? Fate::kCopies : Fate::kVouched), tick);
     claim(copies, due + 1, fate, tick);
@@ -329,7 +352,7 @@ void Counter::sweep(Nanos bound, std::span<const uint8_t> instances, bool is_wat
   expected_.expire(rules_.may_drop ? tick.now + 3 * kTick - kStallLimit
                                    : bound - kExpectedKept - kAskedWithin);
   forgotten_.expire(bound - below);
-  owed_.expire(bound - kBlockedKept);
+  for (Recall* list : {&owed_, &owed_as_}) list->expire(bound - kBlockedKept);
   lost_.expire(bound - kLateLimit);
   displaced_.expire(all_overdue);
   parted_.expire(bound - kStallLimit);
@@ -350,7 +373,7 @@ void Counter::shed(size_t most, const NextName& next_name) {
   if (held_.size() > kMostHeld) filter(held_, kMostHeld, 2 * (held_.size() - kMostHeld), kLateLimit);
   expected_.for_oldest(
       most, [&](uint64_t, Nanos by) { opaque_until_ = std::max(opaque_until_, by + kExpectedKept); });
-  for (Recall* list : {&expected_, &owed_, &lost_, &displaced_}) list->shed(most);
+  for (Recall* list : {&expected_, &owed_, &owed_as_, &lost_, &displaced_}) list->shed(most);
 }
 
 // A small part of a function's names gains little over its filter. Those of all that it passes will soon be
@@ -369,10 +392,12 @@ Counter Counter::shed_copy(size_t most, double bits, const NextName& next_name) 
   most = room_in_copy(most);
   Recall recalled = std::exchange(recall_, recall_.newest(most));
   Recall owed = std::exchange(owed_, owed_.newest(most));
+  Recall owed_as = std::exchange(owed_as_, owed_as_.newest(most));
   Forgotten forgotten = std::exchange(forgotten_, forgotten_.shrunk(std::min(bits, 2 * Forgotten::kBits)));
   Counter copy = *this;
   recall_ = std::move(recalled);
   owed_ = std::move(owed);
+  owed_as_ = std::move(owed_as);
   forgotten_ = std::move(forgotten);
   std::vector<std::pair<uint64_t, Nanos>> left_out;
   recall_.for_oldest(most, [&](uint64_t name, Nanos entered) {
@@ -411,7 +436,7 @@ void Counter::look(Outlook& outlook, Nanos now) const {
     const bool is_early =
         owed != kForever && now < copies.suspect_from + kDetourWait + kLongestCopies && !rules_.may_drop;
     if (copies.suspects > 0) outlook.traced = std::min(outlook.traced, is_early ? copies.born : owed);
-    if (copies.detour && owed != kForever && copies.open < copies.size() &&
+    if (copies.holds_detour() && owed != kForever &&
         now < copies.detour->at + 2 * kStallLimit)
       outlook.traced = std::min(outlook.traced, copies.detour->at);
     if (copies.entered == 1) continue;

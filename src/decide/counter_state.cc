@@ -44,15 +44,17 @@ size_t Counter::bytes() const {
          (inside_ - singles_.size()) * sizeof(Copies::Entry) +
          singles_.bucket_count() * sizeof(*singles_.begin()) + passes_.capacity() * sizeof(passes_[0]) +
          claims_.capacity() * sizeof(Claim) + recall_.bytes() + held_.bytes() + expected_.bytes() +
-         lost_.bytes() + owed_.bytes() + displaced_.bytes() + parted_.bytes() + forgotten_.bytes();
+         lost_.bytes() + owed_.bytes() + owed_as_.bytes() + displaced_.bytes() + parted_.bytes() + forgotten_.bytes();
 }
 
 void Counter::rename(const std::function<void(Names&)>& rename, bool was_expected) {
   const auto renamed = [&](Names names) { return rename(names), names; };
+  const auto new_digest = [&](uint64_t digest) { return renamed({digest}).digest; };
   unfold_if([](const Single&) { return true; });
   Classes old = std::exchange(classes_, {});
   for (auto& [old_key, copies] : old) {
     rename(copies.names);
+    if (copies.detour) copies.detour->digest = new_digest(copies.detour->digest);
     for (Copies::Entry& entry : copies.entries)
       entry.connection = renamed({.connection = entry.connection}).connection;
     // Two classes that get one name are kept apart. No exit finds the second, as if it had been dropped.
@@ -62,6 +64,7 @@ void Counter::rename(const std::function<void(Names&)>& rename, bool was_expecte
   }
   const auto new_name = [&](uint64_t name) { return name_of(renamed({name, name})); };
   for (Recall* list : {&recall_, &held_, &expected_, &lost_, &owed_, &displaced_}) list->rename(new_name);
+  owed_as_.rename(new_digest);
   if (!was_expected || !may_hold(forgotten_.until() - kStallLimit)) forgotten_.lose_names();
   parted_.rename(
       [&](uint64_t tag) { return renamed({.connection = static_cast<uint32_t>(tag)}).connection; });
@@ -99,7 +102,7 @@ void Counter::transfer_lists(Archive& archive, Nanos now) {
     if (kind_ == Hop::kFunction) recall_.transfer_conditions(archive);
     if (!rules_.may_drop) displaced_.transfer(archive, now);
     if (kind_ == Hop::kFunction) {
-      for (Recall* list : {&owed_, &held_}) list->transfer(archive, now);
+      for (Recall* list : {&owed_, &owed_as_, &held_}) list->transfer(archive, now);
       held_.transfer_conditions(archive);
       archive.time(holds_until_);
     }

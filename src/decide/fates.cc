@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cassert>
+#include <ranges>
 
 namespace cw::decide {
 
@@ -29,9 +30,28 @@ std::optional<Fates::Origin> Fates::origin(Id id) const {
   return origin;
 }
 
-uint32_t Fates::label(Id id) const {
-  const Cell* cell = find(id);
-  return cell == nullptr ? 0 : cell->label;
+void Fates::keep_digest(Source source, uint64_t digest) {
+  Track& track = tracks_[source.point][source.instance];
+  track.digests.resize(track.cells.size() - 1, 0);
+  track.digests.push_back(digest);
+  first_kept_ = std::min<size_t>(first_kept_, source.point);
+}
+
+uint64_t Fates::digest(Id id) const {
+  const Track* track = track_of(source_of(id));
+  if (track == nullptr) return 0;
+  const size_t index = place_of(id) - track->first;
+  return index < track->digests.size() ? track->digests[index] : 0;
+}
+
+void Fates::rename(const std::function<void(Names&)>& rename) {
+  for (Track& track : tracks_ | std::views::join) {
+    for (size_t index = 0; index < track.digests.size(); ++index) {
+      Names names{track.digests[index]};
+      if (!track.cells[index].is_done()) rename(names);
+      track.digests[index] = names.digest;
+    }
+  }
 }
 
 Id Fates::above(Id id) const {
@@ -66,6 +86,7 @@ void Fates::trim() {
       const size_t done = std::ranges::find_if_not(track.cells, &Cell::is_done) - track.cells.begin();
       track.first += done;
       pop(track.cells, done);
+      pop(track.digests, std::min(done, track.digests.size()));
     }
   }
 }
@@ -73,7 +94,7 @@ void Fates::trim() {
 size_t Fates::bytes() const {
   size_t bytes = 0;
   for (const std::vector<Track>& instances : tracks_) {
-    for (const Track& track : instances) bytes += track.cells.capacity() * sizeof(Cell);
+    for (const Track& track : instances) bytes += track.cells.capacity() * sizeof(Cell) + track.digests.capacity() * sizeof(uint64_t);
   }
   return bytes;
 }
@@ -81,13 +102,13 @@ size_t Fates::bytes() const {
 void Fates::transfer(Archive& archive, size_t most_places) {
   last_transferred_ = {};
   for (size_t point = 0; point < tracks_.size(); ++point) {
-    archive.list(tracks_[point], [&](Track& track) { transfer(archive, track, point == 0, most_places); });
+    archive.list(tracks_[point], [&](Track& track) { transfer(archive, track, point, most_places); });
     archive.require(tracks_[point].size() <= UINT8_MAX + 1);
   }
 }
 
 // Only the cells that are not done are listed, each after the number of those that were left out.
-void Fates::transfer(Archive& archive, Track& track, bool is_tagger, size_t& most_places) {
+void Fates::transfer(Archive& archive, Track& track, size_t point, size_t& most_places) {
   size_t size = track.cells.size();
   archive.number(track.first, kLastPlace / 2);
   archive.number(size, most_places);
@@ -104,12 +125,16 @@ void Fates::transfer(Archive& archive, Track& track, bool is_tagger, size_t& mos
     Cell& cell = track.cells[next];
     bool has_above = cell.above != Id::kNone;
     bool has_ending = cell.ending.fate != Fate::kVouched || cell.ending.dies;
-    bool has_label = !is_tagger && cell.label != 0;
-    archive.flags(cell.is_guess, has_above, has_ending, has_label);
+    bool has_digest = next < track.digests.size() && track.digests[next] != 0;
+    archive.flags(cell.is_guess, has_above, has_ending, has_digest);
 
     if (has_above) transfer_id(archive, cell.above);
     if (has_ending) cell.ending.transfer(archive, tracks_.size() - 1);
-    if (is_tagger || has_label) archive.number(cell.label);
+    if (point == 0) archive.number(cell.label);
+    if (!has_digest) continue;
+    if (archive.reading()) track.digests.resize(size, 0);
+    archive.name(track.digests[next]);
+    first_kept_ = std::min(first_kept_, point);
   }
 }
 

@@ -76,7 +76,16 @@ class Fates {
     return id != Id::kNone && found && !found->packet;
   }
 
-  uint32_t label(Id id) const;  // 0 once it is trimmed.
+  // For a source's newest sighting, which enters a function that may give it another.
+  void keep_digest(Source source, uint64_t digest);
+  uint64_t digest(Id id) const;  // 0 unless it is kept.
+  // Visits those of a sighting and of its likeliest entries further up.
+  void for_earlier_digests(Id id, const auto& visit) const {
+    for (; id != Id::kNone && source_of(id).point >= first_kept_; id = above(id)) {
+      if (const uint64_t kept = digest(id)) visit(kept);
+    }
+  }
+  void rename(const std::function<void(Names&)>& rename);
 
   // Its likeliest entry, while that is not settled.
   Id above(Id id) const;
@@ -110,15 +119,17 @@ class Fates {
   };
   struct Track {
     Queue<Cell> cells;
+    Queue<uint64_t> digests;  // Of the first so many cells.
     Place first = 0;
   };
 
   const Track* track_of(Source source) const;
   const Cell* find(Id id) const;
   Cell* find(Id id) { return const_cast<Cell*>(std::as_const(*this).find(id)); }
-  void transfer(Archive& archive, Track& track, bool is_tagger, size_t& most_places);
+  void transfer(Archive& archive, Track& track, size_t point, size_t& most_places);
 
   std::vector<std::vector<Track>> tracks_;  // By point and instance.
+  size_t first_kept_ = SIZE_MAX;  // No point before it has digests.
   Id last_transferred_{};
 };
 

@@ -153,7 +153,7 @@ void Core::State::step(Output& out) {
     for (size_t i = 0; i < batch.sightings.size(); ++i)
       fates.release(id_of(batch.source, batch.first + i), {}, out);
   }
-  trace_strangers(out);
+  trace_strangers(tick);
   sweep(tick);
   tell(out);
   const size_t doubts = out.doubts.size();
@@ -229,11 +229,10 @@ void Core::State::gather() {
   entries_.clear();
   exits_.clear();
   for (auto& [source, log] : logs) {
-    // A part of its digest is kept for doubt_stand_ins(), if a function with siblings may give it another.
-    const bool is_renamed =
-        source.point < chain_.size() && chain_[source.point].rules.rewrites && has_siblings(source.point);
+    const bool is_renamed = source.point < chain_.size() && chain_[source.point].rules.rewrites;
     for (const Sighting& entry : entries_.emplace_back(log.take_entries(now)).sightings) {
-      fates.open(source, is_renamed ? static_cast<uint32_t>(entry.digest) : entry.label);
+      fates.open(source, entry.label);
+      if (is_renamed) fates.keep_digest(source, entry.digest);
       if (entry.sent_by < entry.hi + kTick) continue;
       if (entry.lo > stalls_until_ + kStallLimit * std::ssize(chain_)) stalls_from_ = entry.lo;
       stalls_until_ = std::max(stalls_until_, entry.sent_by);
@@ -321,10 +320,9 @@ void Core::State::doubt_stand_ins(int link, std::span<const Tick::StandIn> exits
     const bool rewrites = chain_[*end - 1].rules.rewrites;
     std::vector<Tick::StandIn> entered(exits.begin(), exits.end());
     for (Tick::StandIn& each : entered)
-      each.digest = rewrites ? fates.label(fates.above(fates.above(each.exit))) : each.digest;
+      each.digest = rewrites ? fates.digest(fates.above(fates.above(each.exit))) : each.digest;
     std::ranges::sort(entered, {}, &Tick::StandIn::digest);
     counter.for_each_astray([&](uint64_t digest) {
-      if (rewrites) digest = static_cast<uint32_t>(digest);
       for (const Tick::StandIn& each :
            std::ranges::equal_range(entered, digest, {}, &Tick::StandIn::digest)) {
         // Until that hop has read the packet's exit, what it holds is the packet itself.
@@ -363,7 +361,7 @@ void Core::State::warn_function_below(int link, Counter& counter) {
   });
 }
 
-void Core::State::trace_strangers(Output& out) {
+void Core::State::trace_strangers(Tick& tick) {
   if (strangers_.empty()) return;
   // They are in the order of their counters.
   const auto where_of = [&](const Stranger& stranger) {
@@ -372,17 +370,17 @@ void Core::State::trace_strangers(Output& out) {
   for (auto& [where, counter] : counters_) {
     const auto own = std::ranges::equal_range(strangers_, where, {}, where_of);
     const auto below = std::ranges::upper_bound(strangers_, where.first, {}, &Stranger::hop);
-    const auto dropper = std::find_if(chain_.begin() + where.first + 1, chain_.end(),
+    const auto dropper = std::find_if(chain_.begin() + where.first, chain_.end(),
                                       [](const Hop& hop) { return hop.rules.may_drop; });
     counter.find_detours({std::ranges::upper_bound(strangers_, dropper - chain_.begin(), {}, &Stranger::hop),
-                          strangers_.end()});
+strangers_.end()}, tick);
     counter.trace(own, {below, strangers_.end()});
   }
   for (int hop = 0; teller_.is_flooded(strangers_.size()) && hop < std::ssize(chain_); ++hop)
     count_flood(hop, std::ranges::equal_range(strangers_, hop, {}, &Stranger::hop));
   for (const Stranger& stranger : strangers_) {
     if (stranger.excused)
-      out.excused.push_back({stranger.hop, stranger.seen, stranger.cause, stranger.forgot});
+      tick.out.excused.push_back({stranger.hop, stranger.seen, stranger.cause, stranger.forgot});
     if (!stranger.excused && !stranger.is_counted) teller_.add(stranger, fates);
   }
   strangers_.clear();
@@ -503,6 +501,7 @@ void Core::State::rename(const std::function<void(Names&)>& rename) {
   for (auto& [source, log] : logs) log.rename(rename);
   for (auto& [where, counter] : counters_) counter.rename(rename, next_name != nullptr);
   next_name = nullptr;
+  fates.rename(rename);
   teller_.rename(rename);
 }
 

@@ -88,7 +88,7 @@ class Core::State {
   void doubt_stand_ins(int link, std::span<const Tick::StandIn> exits);
   void share_exits(Where where, const Counter& counter);
   void warn_function_below(int link, Counter& counter);
-  void trace_strangers(Output& out);
+  void trace_strangers(Tick& tick);
   void count_flood(int hop, std::span<Stranger> strangers);
   void sweep(Tick& tick);
   void tell(Output& out);
