@@ -1,4 +1,4 @@
-# N3065: If an instance's witness is cut off while a chain with a backlog changes verifiers, drops from long before the cut get no finding.
+# N3065: If an instance's tap is cut off for over 30 s while its chain is behind, drops there from before the cut get no finding.
 
 Status: open
 Class: CLEAN
@@ -9,6 +9,17 @@ Class: CLEAN
 That instance had dropped 20 packets from 4 to 9 s. None got a finding, and they read `tap_blind`, though no tap restarted (2 runs). Without the witness's cut all were told (1 run). 518afbab has it too (1 run).
 In a random run the excuse began 28 s before the witness's trouble.
 
-**Cause.** Not traced. It seems that the new verifier goes on without the silent instance from its checkpoint, and so gives up the whole backlog of that log.
+This entry was "If an instance's witness is cut off while a chain with a backlog changes verifiers, drops from long before the cut get no finding."
 
-**Test.** `tests/finds/history/short_cut_writes_off_whole_backlog.py`, which is expected to fail.
+**Cause.** A chain goes on without a silent instance, and so loses all of its log that is not yet recovered. That needs no change of verifiers.
+
+**Partly fixed.** If packets had waited 10 s for their verdicts when the instance was missed, it gets 30 s to answer. That time starts again while another stage holds the chain up. The tester's script passed on the real programs (2 runs).
+
+**What failed.** At first the backlog counted from where a replay begins, which on a quiet chain is up to 20 s before the last verdict. An instance that died with its verifier then kept the chain behind for 30 s.
+And a tap that answers but has lost its log was waited for too, which `NetworkFaults` caught.
+
+**Cost.** A chain with such a backlog and a dead instance catches up 30 s later, unless the instance is taken away.
+
+**What is left.** A shorter backlog, or a longer cut. Until it answers, a tap that is cut off looks like a dead one, and to wait for ever would let one dead instance stop a chain's verdicts. The time is told as `tap_blind`.
+
+**Test.** `Instances.N3065_*`, and `Instances.Open_N3065_*` for what is left.

@@ -232,6 +232,16 @@ void NetworkRig::answer_from(int stage) {
   leave_function(stage, choose(stage, flight), flight);
 }
 
+void NetworkRig::reject_at(int stage) {
+  std::vector<uint8_t> datagram = make_flight({.src = 0xc6130003, .dest = 0xc6130002, .size = 90}).datagram;
+  const std::span<uint8_t> frame = std::span(datagram).subspan(packet::kVxlanSize);
+  frame[kIpAt + 9] = packet::kIcmp;
+  frame[kIpAt + 20] = 3;  // Unreachable.
+  fix_checksums(frame);
+  const Flight flight = flight_of(std::move(datagram));
+  leave_function(stage, choose(stage, flight), flight);
+}
+
 int NetworkRig::choose(int stage, const Flight& flight) const {
   const std::vector<int>& steered = stages_[stage].steered;
   const int chosen = steered[scramble(flight.connection.src_port, stage) % steered.size()];

@@ -63,6 +63,8 @@ class NetworkRig {
   void slow_way_back(Nanos delay) { back_delay_ = delay; }
   // The function sends a UDP packet of its own on the way back.
   void answer_from(int stage);
+  // Or an ICMP packet on the way forward, which only a witness that is down can let pass as its own.
+  void reject_at(int stage);
 
   // The stage's packets go to these instances from now on.
   void steer(int stage, std::vector<int> instances) { stages_[stage].steered = std::move(instances); }

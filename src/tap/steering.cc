@@ -26,6 +26,9 @@ Steering::Steering(const pb::Chain& settings) : watched_(settings.select()), res
   for (const Leg& leg : legs_of(settings))
     steps_.push_back({leg.function + 1, leg, settings.functions(leg.function).mirror()});
   steps_.push_back({.stage = exit_stage(settings)});
+  static_assert(std::popcount(kHeaderMask & ((Envelope{1} << (kMarksAt - 1)) - 1)) >= 32);
+  if (std::ranges::any_of(steps_, [](const Step& step) { return step.leg.selected != 0; }))
+    answer_mark_ = Envelope{1} << (kMarksAt - 1);
   for (Step& step : steps_ | std::views::drop(1)) {
     for (Marks packet = 0; packet <= used_; ++packet) {
       const bool is_of_its_way =

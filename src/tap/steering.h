@@ -51,6 +51,12 @@ class Steering {
   }
   Envelope marked(Envelope envelope, int end_of_link, Marks packet, bool is_routed) const;
 
+  // If a function is selective, one more bit says that `reject` or `link_talk` could let it make the packet.
+  Envelope marked_as(Envelope envelope, bool may_be_answer) const {
+    return (envelope & ~answer_mark_) | (may_be_answer ? answer_mark_ : 0);
+  }
+  bool may_be_answer(Envelope envelope) const { return (envelope & answer_mark_) == answer_mark_; }
+
  private:
   using Senders = uint32_t;  // A bit for each stage.
 
@@ -67,6 +73,7 @@ class Steering {
   std::vector<Restrictions> restrictions_;  // By stage.
   std::vector<Step> steps_;
   Marks used_ = 0;
+  Envelope answer_mark_ = 0;
 };
 
 }  // namespace cw::tap

@@ -48,6 +48,14 @@ Envelope as_it_came(Envelope envelope, const Arrival& arrival) {
   return decapsulated(envelope, arrival.outer_ecn) ^ (arrival.astray ? kUnmarked : 0);
 }
 
+bool may_be_answer(const packet::Parsed& packet) {
+  const Bytes segment = packet.body.subspan(packet.transport);
+  const uint8_t proto = packet.connection.proto;
+  if (proto == packet::kTcp)
+    return segment.size() >= packet::kTcpSize && (segment[packet::kTcpFlagsAt] & packet::kTcpRst) != 0;
+  return proto == packet::kIcmp || proto == packet::kIcmp6 || packet::chatter_of(packet) != packet::Chatter::kNone;
+}
+
 Traits traits_of(const Arrival& arrival, const packet::Parsed& packet) {
   const Bytes segment = packet.body.subspan(packet.transport);
   return {arrival.back, packet.connection.proto == packet::kTcp && !packet.fragment && !packet.cut &&
@@ -331,10 +339,13 @@ std::optional<Envelope> Tap::finish_naming(Namer& namer, const Admitted& admitte
     const bool is_routed =
         !is_in_doubt && steering->is_routed_to(end, marks, leaves ? admitted.chain->stage : 0);
     namer.finish(datagram, parsed, is_routed, named);
-    named.envelope = steering->marked(named.envelope, end, marks, is_routed);
+    const auto marked = [&](Envelope envelope, bool as_routed) {
+      return steering->marked_as(steering->marked(envelope, end, marks, as_routed), may_be_answer(parsed));
+    };
+    named.envelope = marked(named.envelope, is_routed);
     if (is_in_doubt) {
       const Envelope other = namer.enveloper.envelope(datagram, parsed, named.health, true);
-      routed = as_it_came(steering->marked(other, end, marks, true), admitted.arrival) & kHeaderMask;
+      routed = as_it_came(marked(other, true), admitted.arrival) & kHeaderMask;
     }
   }
   if (packet::has_service_header(parsed)) [[unlikely]]

@@ -10,6 +10,9 @@ constexpr Nanos kAllTapsSilent = 2 * kSecond;
 constexpr Nanos kOneTapSilent = 10 * kSecond;
 // A tap that was cut off for that long answers only after a pull's timeout and a backoff.
 constexpr Nanos kFormerTapSilent = kOneTapSilent + 4 * kSecond;
+// An ordinary change of verifiers leaves less of a backlog than this.
+constexpr Nanos kLongBacklog = 10 * kSecond;
+constexpr Nanos kSparedFor = 30 * kSecond;
 constexpr Nanos kMissed = 500 * kMillisecond;  // Two sweeps.
 constexpr Nanos kHeardWithin = recover::Change::kHeardWithin;
 
@@ -53,7 +56,7 @@ TapLink& ChainFeeds::exit() const {
 }
 
 // It takes a sibling's later word, since this verifier may itself have been paused or cut off.
-bool ChainFeeds::find_silent(Nanos now) {
+bool ChainFeeds::find_silent(Nanos now, Nanos waiting_since) {
   if (points_.size() == points_.back().source.point + 1U) return false;
   bool changed = false;
   for (Point& point : points_) {
@@ -71,13 +74,21 @@ bool ChainFeeds::find_silent(Nanos now) {
   };
   const Nanos wait =
       all_answer(now) && std::ranges::none_of(points_, has_just_recovered) ? kMissed : kOneTapSilent / 2;
+  if (std::ranges::all_of(points_, [](const Point& each) { return each.missed_since == kForever; }))
+    spares_until_ = kForever;
   for (Point& point : points_) {
-    const bool silent = std::ranges::any_of(points_, [&](const Point& sibling) {
+    const bool is_missed = std::ranges::any_of(points_, [&](const Point& sibling) {
       return sibling.source.point == point.source.point && sibling.missed_since == kForever &&
              !sibling.has_left &&
              sibling.link->last_heard() - (point.silent ? kMissed : wait) >= point.missed_since &&
              (point.silent || sibling.link->last_heard() > sibling.link->settles_at());
     });
+    // One that answers has no such log, and one that was taken away may never answer.
+    const bool may_return = point.link->last_heard() <= now - kMissed && point.unlisted_by == kForever;
+    point.is_spared = is_missed && may_return && !point.silent && waiting_since < point.missed_since - kLongBacklog && now < spares_until_;
+    // The wait costs nothing while another stage holds the chain up.
+    if (point.is_spared && (spares_until_ == kForever || !all_answer(now))) spares_until_ = now + kSparedFor;
+    const bool silent = is_missed && !point.is_spared;
     changed |= std::exchange(point.silent, silent) != silent;
   }
   if (changed) list_links();
@@ -221,7 +232,7 @@ boost::container::small_vector<PlacedClock, 5> ChainFeeds::clocks() const {
   return clocks;
 }
 
-ClockNote ChainFeeds::last_owners_note() const {
+ClockNote::Recollection ChainFeeds::recall_last_owners_note(Nanos now) const {
   const tap::Placing* oldest = nullptr;
   for (const Point& point : points_) {
     const std::optional<tap::Placing>& placing = point.feed.placing;
@@ -230,15 +241,18 @@ ClockNote ChainFeeds::last_owners_note() const {
       oldest = &*placing;
   }
   if (oldest == nullptr) return {};
-  std::vector<PlacedClock> clocks;
+  std::vector<PlacedClock> noted;
+  auto placed = clocks();
   Nanos doubt = kLongAgo;
   for (const Point& point : points_) {
     const std::optional<tap::Placing>& placing = point.feed.placing;
     if (!placing || placing->reader != oldest->reader) continue;
-    clocks.push_back({point.link->placed_clock().boot, placing->offset, placing->error});
+    const std::optional<PlacedClock>& former = point.feed.its_clock;
+    noted.push_back({former.value_or(point.link->placed_clock()).boot, placing->offset, placing->error});
+    if (former) placed.push_back(*former);
     doubt = std::max(doubt, placing->doubt_until);
   }
-  return ClockNote::take(clocks, {std::max(oldest->time, doubt)}, 0, doubt);
+  return ClockNote::take(noted, {std::max(oldest->time, doubt)}, 0, doubt).recall({placed.data(), placed.size()}, {now});
 }
 
 void ChainFeeds::leave_own_note() {
@@ -303,7 +317,7 @@ bool ChainFeeds::stuck(Nanos now) {
   for (Point& point : points_) {
     const Nanos through = point.link->through(point.feed);
     const bool paused = point.feed.state == TapLink::Feed::State::kPaused;
-    if (std::exchange(point.tended_through, through) != through || paused || point.silent ||
+    if (std::exchange(point.tended_through, through) != through || paused || point.silent || point.is_spared ||
         point.feed.succeeded_at || point.patience < kForever)
       point.moved_at = now;
     stuck |= now - point.moved_at > kOneTapSilent;

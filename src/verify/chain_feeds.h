@@ -48,7 +48,10 @@ class ChainFeeds {
   // An instance is silent once its tap has given nothing for a while, and another's of the same stage has.
   // The chain goes on without it, and what is said below of all feeds is said of the others. Call this a few
   // times a second. It returns whether that or exit() may have changed.
-  bool find_silent(Nanos now);
+  //
+  // That loses all of its log that is not yet recovered. So it gets longer if packets have waited for
+  // their verdicts since well before it was missed.
+  bool find_silent(Nanos now, Nanos waiting_since);
   bool is_silent(size_t point) const { return points_[point].silent; }
 
   // An instance that is no longer listed was not after this time. It is kForever for the others.
@@ -91,8 +94,8 @@ class ChainFeeds {
   // Call it once every feed has started.
   boost::container::small_vector<PlacedClock, 5> clocks() const;
 
-  // So is this. It is what the last owner left with the taps, and cannot date the mark.
-  ClockNote last_owners_note() const;
+  // So is this. It goes by what the last owner left with the taps, and cannot date the mark.
+  ClockNote::Recollection recall_last_owners_note(Nanos now) const;
   void leave_own_note();  // In place of that one, from now on. So does release().
 
   bool have_started() const;
@@ -126,6 +129,7 @@ class ChainFeeds {
     Nanos moved_at = 0;
     Nanos missed_since = kForever;
     bool silent = false;
+    bool is_spared = false;  // It would be silent, but for a backlog.
 
     std::string node;
     uint32_t joined_list = 0;  // The `instances_version` with which it last joined.
@@ -148,6 +152,7 @@ class ChainFeeds {
   std::vector<Point> points_;
   Nanos linked_at_ = 0;
   Nanos ending_since_ = kForever;
+  Nanos spares_until_ = kForever;  // It outlasts a replay, so that none starts the wait again.
 };
 
 }  // namespace cw::verify

@@ -443,6 +443,7 @@ bool ChainVerifier::is_settling() const {
 }
 
 size_t ChainVerifier::backlog() const { return parts_->recovery.backlog(); }
+Nanos ChainVerifier::waiting_since() const { return parts_->recovery.waiting_since(); }
 
 // The queues have as much again of room to grow.
 size_t ChainVerifier::bytes_held() const {

@@ -125,6 +125,7 @@ class ChainVerifier {
   bool is_settling() const;           // It is beside a gap or in a flood of junk, where packets cost most.
   bool idle() const;                  // Nothing is half done, so only new runs can bring a verdict.
   size_t backlog() const;             // Packets read and not yet dealt into blocks.
+  Nanos waiting_since() const;        // As in recover::Recovery.
   size_t bytes_held() const;          // Roughly, in what grows with the traffic.
   size_t open_blocks() const;         // Those that await a verdict.
 

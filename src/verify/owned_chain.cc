@@ -292,8 +292,7 @@ void OwnedChain::recall_clocks() {
   give([offset = mark_wall_offset_ = past.wall_offset](ChainVerifier& verifier) {
     verifier.set_mark_wall_offset(offset);
   });
-  const ClockNote::Recollection lately =
-      feeds_.last_owners_note().recall({clocks.data(), clocks.size()}, {now});
+  const ClockNote::Recollection lately = feeds_.recall_last_owners_note(now);
   const bool stood_still = past.stood_still || lately.stood_still;
   if (stood_still)
     spdlog::warn("a clock of chain {} has stood still, so its backlog proves nothing", settings_.id());
@@ -559,6 +558,7 @@ void OwnedChain::end_step(std::vector<Verdict> verdicts) {
   const bool unfinished = verifier_->unfinished() || bytes_at_most(verdicts) >= Outbox::kBatchBytes;
   emit(std::move(verdicts));
   settling_ = verifier_->is_settling();
+  waiting_since_ = verifier_->waiting_since();
   was_shed_ = shed_ || (was_shed_ && settling_);
   const bool got_further =
       std::exchange(worked_through_, verifier_->worked_through()) < verifier_->worked_through();
@@ -662,7 +662,9 @@ void OwnedChain::tend(Nanos now) {
   if (claim_again_at_) {
     if (now >= *claim_again_at_) claim();
   } else if (verifier_) {
-    if (feeds_.find_silent(now)) {
+    // A replay may begin long before the last verdict.
+    const Nanos marked = list_->mark().last_time - (host_.runtime.wall() - now);
+    if (feeds_.find_silent(now, std::max(waiting_since_, marked))) {
       awake_ = false;  // It may have been waiting for an exit that does not answer.
       stir();
     }

@@ -224,6 +224,7 @@ class OwnedChain final : private TapLink::Reader {
   bool settling_ = false;
   bool was_shed_ = false;               // Since it was last settled.
   Nanos worked_through_ = kLongAgo;     // As of `verifier_`'s last step.
+  Nanos waiting_since_ = kForever;      // Likewise.
   Nanos tap_overloaded_at_ = kLongAgo;  // When one last said so.
 
   CatchUp catch_up_;

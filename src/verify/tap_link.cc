@@ -174,11 +174,15 @@ void TapLink::receive(const tap::Pull& pull, Nanos asked_at, Result<tap::PullAns
     backoff_.succeeded();
     settles_at_ = std::min(settles_at_, runtime_.now() + kPullTimeout + kLongestBackoff);
   }
-  last_heard_ = runtime_.now();
-  if (std::exchange(boot_, answer->boot) != answer->boot) {
+  if (boot_ != answer->boot) {
+    for (const auto& [key, feed] : feeds_) {
+      if (feed->placing && !feed->its_clock) feed->its_clock = placed_clock();
+    }
+    boot_ = answer->boot;
     clock_ = {};
     lapses_.begin_boot();
   }
+  last_heard_ = runtime_.now();
   if (!take_time(asked_at, *answer)) {
     lose_session();
     for (const auto& [key, feed] : feeds_) feed->reader->on_clock_jump();

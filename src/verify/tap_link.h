@@ -55,6 +55,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
     uint64_t sent_in_sweep = 0;            // Or last got a start that it has no use for.
     uint64_t serial = 0;                   // Tells it from earlier feeds with its key.
     std::optional<tap::Placing> placing;   // From its first start.
+    std::optional<PlacedClock> its_clock;  // The one that this is about, once the tap has restarted.
     uint64_t started_in_sweep = 0;
     uint64_t held_in_sweep = 0;    // The last in or after which it got a `through` of its own.
     Nanos own_through = kLongAgo;  // That, or a pull of few chains', or where it stopped being live.

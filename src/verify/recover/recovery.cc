@@ -102,14 +102,9 @@ void Recovery::add_settings(const Change& change) {
   for (size_t point = 0; const decide::Hop& hop : shape_of(chain)) {
     if (hop.rules.may_drop) may_drop_[point] = true;
     if (hop.rules.may_drop && hop.rules.rewrites) lets_out_unknown_[point] = true;
-    if (hop.rules.may_make()) makers_ |= 2U << point;
     ++point;
   }
-  // Selectors may go by a frame's VLAN.
-  for (size_t leaves = 2; const Leg& leg : legs_of(chain)) {
-    if ((permissions_of(chain.functions(leg.function)) & kRetag) != 0) makers_ |= 1U << leaves;
-    leaves += 2;
-  }
+  makers_.add(chain);
 }
 
 bool Recovery::has_caught_up() const {
@@ -627,6 +622,7 @@ void Recovery::give_routed(const Source& source, uint32_t key) {
     const Marks marks = steering_->marks_in(logged);
     if (!steering_->is_routed_to(steering_->next_step(step_of(source.id.point) - 1, marks), marks)) continue;
     std::swap(sighting.envelope, sighting.other_envelope);
+    sighting.is_other_plain = true;
     logged = header->routed | (logged & ~kHeaderMask);
   }
 }
@@ -819,6 +815,14 @@ size_t Recovery::backlog() const {
     packets += source.log.runs().size() * sizeof(PointLog::Run) / sizeof(Trace);
   }
   return packets;
+}
+
+Nanos Recovery::waiting_since() const {
+  Nanos since = kForever;
+  for (const Source& source : sources_) {
+    if (!source.log.runs().empty()) since = std::min(since, source.log.runs().front().bounds().lo);
+  }
+  return since;
 }
 
 // Queues have as much again of room to grow.

@@ -233,6 +233,7 @@ class Recovery {
   uint64_t oldest_needed(size_t index) const;  // The oldest run that a question may still name.
   bool idle() const;                           // Only new runs and lapses can give the core anything.
   size_t backlog() const;                      // Packets that have been read, and are not in sent().
+  Nanos waiting_since() const;  // Of the oldest run that has been read and not recovered, or kForever.
   size_t bytes_held() const;
 
  private:
@@ -357,7 +358,7 @@ class Recovery {
   Nanos max_delay_ = 0;                                // The longest of any settings.
   std::vector<bool> may_drop_;                         // By the point above the function.
   std::vector<bool> lets_out_unknown_;  // Likewise: only its witness can tie a blocked packet that returns.
-  uint32_t makers_ = 0;                 // As for steer().
+  Makers makers_;
   std::vector<Source> sources_;         // By index.
   uint32_t instances_version_;          // Of the oldest list that is still needed,
   std::deque<Change> later_lists_;      // and those that follow.

@@ -13,7 +13,7 @@ decide::Rules rules_of(const Leg& leg, const pb::Function& function) {
   const Permissions allowed = permissions_of(function);
   return {.may_drop = leg.may_drop,
           .may_send = leg.may_send,
-          .may_answer = (allowed & ~kRetag) != 0,
+          .may_answer = (allowed & ~(kRetag | kTrailer)) != 0,
           .rewrites = (allowed & kRewrites) != 0,
           .recuts = (allowed & kNormalize) != 0,
           .keeps_addresses = (allowed & kNat) == 0,
@@ -102,26 +102,37 @@ uint32_t route_of(const tap::Steering& steering, size_t point, Envelope packet) 
   return route;
 }
 
+void Makers::add(const pb::Chain& chain) {
+  for (size_t leaves = 2; const Leg& leg : legs_of(chain)) {
+    const Permissions allowed = permissions_of(chain.functions(leg.function));
+    // Selectors may go by a frame's VLAN.
+    if (leg.may_send || (allowed & (kRewrites | kRetag)) != 0) of_any |= 1U << leaves;
+    if ((allowed & (kReject | kLinkTalk)) != 0) of_answers |= 1U << leaves;
+    leaves += 2;
+  }
+}
+
 void steer(const tap::Steering& steering, uint8_t point, const std::function<int(uint8_t)>& stage_at,
-           uint32_t makers, std::span<decide::Sighting> packets) {
+           Makers makers, std::span<decide::Sighting> packets) {
   // A packet that no point would have sent may be from before the selectors changed.
   const auto not_from = [&](Envelope packet) {
+    const uint32_t own = makers.of_any | (steering.may_be_answer(packet) ? makers.of_answers : 0);
     uint32_t senders = 0;
     for (uint8_t from = 0; from < point; from += 2) {
       const Marks marks = steering.marks_in(packet);
       if (steering.step_at(stage_at(from), marks) == step_of(from) &&
-          (steering.gets(step_of(from), marks) || (makers >> from & 1) != 0))
+          (steering.gets(step_of(from), marks) || (own >> from & 1) != 0))
         senders |= (route_of(steering, from, packet) >> (point - 1 - from) & 1) << from;
     }
     return senders == 0 ? 0 : ~senders & 0x5555'5555 & ((1U << point) - 1);
   };
-  std::array<std::optional<uint32_t>, size_t{2} * kBackMark> by_marks;
+  std::array<std::array<std::optional<uint32_t>, 2>, size_t{2} * kBackMark> by_marks;
   for (decide::Sighting& packet : packets) {
     if (point % 2 == 0) {
       packet.route = route_of(steering, point, packet.envelope);
       continue;
     }
-    std::optional<uint32_t>& known = by_marks[steering.marks_in(packet.envelope)];
+    std::optional<uint32_t>& known = by_marks[steering.marks_in(packet.envelope)][steering.may_be_answer(packet.envelope)];
     if (!known) known = not_from(packet.envelope);
     packet.not_from = *known;
   }

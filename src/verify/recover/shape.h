@@ -15,10 +15,18 @@ decide::Chain shape_of(const pb::Chain& chain);
 
 // The decide::Sighting::route of a packet that leaves the tagger or a function at this point.
 uint32_t route_of(const tap::Steering& steering, size_t point, Envelope packet);
-// Gives that to the packets of such a point, and `not_from` to those of any other. `makers` has a bit for
-// each point at which a function may let out a packet that it did not get.
+
+// A bit for each point at which a function may let out a packet that it did not get.
+struct Makers {
+  uint32_t of_any = 0;
+  uint32_t of_answers = 0;  // As in tap::Steering.
+
+  void add(const pb::Chain& chain);
+};
+
+// Gives a route to the packets of such a point, and `not_from` to those of any other.
 void steer(const tap::Steering& steering, uint8_t point, const std::function<int(uint8_t)>& stage_at,
-           uint32_t makers, std::span<decide::Sighting> packets);
+           Makers makers, std::span<decide::Sighting> packets);
 
 // As in tap::Steering.
 constexpr int step_of(size_t point) { return static_cast<int>((point + 1) / 2); }

@@ -172,6 +172,59 @@ TEST_F(Instances, WhatPassedOneThatWasCutOffIsUnknownAndNoMore) {
   expect_clean();
 }
 
+// The tagger is cut off for 18 s, in which the first instance drops five packets. Its witness is cut off from 2 s
+// before that ends.
+size_t drops_told(bool moves, Nanos cut) {
+  NetworkRig rig(1, {{"tagger"}, {"fw", 2}, {"exit"}}, 200);
+  sim::Network& network = rig.world().network();
+  rig.steer(kFirewall, {0});
+  rig.run_traffic(5 * kSecond);
+  network.isolate(rig.tap(0, 0).address());
+  for (int second = 0; second < 16; ++second) {
+    rig.run_traffic(kSecond);
+    if (second < 5) rig.tamper({.kind = Kind::kDrop, .stage = kFirewall, .inside = true});
+  }
+  network.isolate(rig.tap(kFirewall, 0).address());
+  rig.run_traffic(kSecond);
+  if (moves) rig.verifier().restart();
+  rig.run_traffic(kSecond);
+  network.rejoin(rig.tap(0, 0).address());
+  rig.run_traffic(cut - 2 * kSecond);
+  EXPECT_TRUE(cut < 40 * kSecond || rig.lag() < 5 * kSecond);
+  network.heal();
+  rig.run_traffic(5 * kSecond);
+  const NetworkRig::Report report = rig.finish();
+  EXPECT_THAT(report.wrongs, IsEmpty());
+  return report.findings.size();
+}
+
+TEST_F(Instances, N3065_AShortCutCostsNoBacklog) {
+  for (const bool moves : {false, true}) {
+    for (const Nanos cut : {9 * kSecond, 25 * kSecond}) EXPECT_EQ(drops_told(moves, cut), 5) << moves << cut;
+  }
+}
+
+TEST_F(Instances, OneThatDiesWithItsVerifierIsNotWaitedFor) {
+  for (const double rate : {5, 1000}) {
+    for (const double before : {0.0, 2.3, 4.6, 6.9, 20.0}) {
+      open(2, 1, 1, rate);
+      run(before);
+      rig->tap(kFirewall, 0).power_off();
+      rig->steer(kFirewall, {1});
+      rig->verifier().kill();
+      run(2);
+      rig->verifier().start();
+      run(8);
+      EXPECT_LT(rig->lag(), 5 * kSecond) << rate << " " << before;
+    }
+  }
+}
+
+TEST_F(Instances, Open_N3065_NorDoesALongOne) {
+  const size_t told = drops_told(true, 45 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(told, 5), "told");
+}
+
 TEST_F(Instances, AFindingNamesTheInstance) {
   open(2, 2, 2);
   rig->steer(kFirewall, {1});

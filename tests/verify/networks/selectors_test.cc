@@ -131,6 +131,25 @@ TEST(Selectors, N2804_ADeadWitnessExcusesNoInjectionOfWhatItsFunctionDoesNotGet)
   EXPECT_THAT(report.findings, ElementsAre("inject tagger>exit"));
 }
 
+// The function gets only TCP. While its witness is dead, the link past it injects UDP.
+TEST(Selectors, N3063_NorOfWhatItsPermissionsDoNotLetItMake) {
+  for (const char* permission : {"trailer", "reject", "link_talk"}) {
+    NetworkRig rig(1, {{"tagger"}, {.name = "ips", .select = {"tcp"}}, {"exit"}});
+    rig.change([&](pb::Chain& chain) { chain.mutable_functions(0)->add_allow(permission); });
+    rig.run_traffic(8 * kSecond);
+    rig.tap(1, 0).kill();
+    rig.run_traffic(2 * kSecond);
+    rig.tamper({Kind::kInject, 2});
+    if (permission == std::string("reject")) rig.reject_at(1);
+    rig.run_traffic(2 * kSecond);
+    rig.tap(1, 0).start();
+    rig.run_traffic(6 * kSecond);
+    const NetworkRig::Report report = rig.finish();
+    EXPECT_THAT(report.wrongs, testing::IsEmpty());
+    EXPECT_THAT(report.findings, ElementsAre("inject tagger>exit")) << permission;
+  }
+}
+
 TEST(WayBack, N2805_IsNotOvertakenByTheWayForward) {
   NetworkRig rig(1, {{.name = "tagger", .ways = NetworkRig::Stage::kTogether},
                      {.name = "ips", .select = {"tcp"}},

@@ -200,6 +200,37 @@ TEST(Sleeps, N595_OneAccusesNobodyIfAllOtherTapsHaveRestarted) {
   }
 }
 
+// A new owner waits for the exit. Meanwhile the last witness comes back with a clock that has begun again. The
+// first link loses 50 packets.
+PlayedChain::Counts findings_after_a_reboot(Nanos standstill) {
+  PlayedChain chain;
+  sim::Process& witness = chain.tap(PlayedChain::kExit - 1);
+  chain.play = [](size_t hop, const PlayedChain::Datagram& datagram) {
+    return hop == 0 && PlayedChain::serial(datagram) / 50 == 8;
+  };
+  chain.world.after(3 * kSecond, [&] {
+    chain.verifier->kill();
+    chain.world.network().isolate(chain.tap(PlayedChain::kExit).address());
+  });
+  chain.world.after(5 * kSecond, [&] {
+    witness.lose_time(standstill);
+    chain.verifier->start();
+  });
+  chain.world.after(7 * kSecond, [&] {
+    witness.kill();
+    witness.lose_time(100 * kSecond);
+    witness.start();
+  });
+  chain.world.after(9 * kSecond, [&] { chain.world.network().heal(); });
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, 10 * kMillisecond, 12 * kSecond);
+  return chain.findings();
+}
+
+TEST(Sleeps, N3201_ARebootIsNoneAndHidesNone) {
+  EXPECT_THAT(findings_after_a_reboot(0), testing::ElementsAre(testing::Pair("drop tagger>firewall", 50)));
+  EXPECT_THAT(findings_after_a_reboot(500 * kMillisecond), testing::IsEmpty());
+}
+
 TEST(Sleeps, AnIdleChainStaysCurrentWhileItSavesItsClocks) {
   Rig rig({.rate = 0});
   rig.run_traffic(10 * kSecond);
