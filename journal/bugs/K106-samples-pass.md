@@ -43,3 +43,5 @@ The present ones are the shortest of 60,000 random small logs whose answers diff
 **Review of the tests,** by a second model. A seed that passes without its fix is no test of that fix, and each of the six has a direct one. We did not take the fixes out again. Nothing showed those runs to be wrong, though, and the entry does not say that they still passed with the fixes in. They should be put back as plain seeds.
 
 Those six pinned tests are back, beside the direct ones.
+
+**Test of what is open.** `Simulations.Open_U13_*` plays the seeds that fail in the larger samples.

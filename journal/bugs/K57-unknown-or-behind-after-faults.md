@@ -32,3 +32,5 @@ group, and their block reads `identical_copies`, though the witness has been bac
 **Cost.** None yet.
 
 **Since.** None of the 26,000 fresh seeds of [U13](U13-27-100-000-fresh-simulated.md) after N2500 had readers behind, or unknown contents without cause. Nor had 400 with small logs.
+
+**Test of what is open.** `Simulations.Open_N1802_*`, whose seed 73100027203 has unknown contents 10 s after the last fault. No seed is known in which readers stay behind, so no test shows that.

@@ -28,3 +28,5 @@ For `move` it was 2,854, but `move_chains` in the lab marks no chain as touched,
 **Run again** on d532ee2e, once, on three cores of a busy machine: `faults --seed 31103 --seconds 70 --attach inline --overlap`. It had no violation, and `recovery_max_ms` was 8,464. That is not the first run's seed, which is not known.
 
 **A cause that fits** is mended: [N2980](N2980-guest-waits-for-each-round.md) kept chains behind for half a minute after overlapping faults. Nothing shows that it was this one.
+
+**No test can show it.** It happened once, in real time, and neither its seed nor its record was kept.

@@ -19,3 +19,5 @@ Class: TEST
 **Test.** Fifteen runs with faults and one without, on five cores each of a shared machine. See [the journal](../live-check-on-more-cores.md). None had a false `clean`, `intact` or finding, or a lost verdict. In one a witness died, which is not traced. They found [N1700](N1700-fresh-packet-dated-with-backlog.md).
 
 **Reopened.** This entry was "the live check's violations on a starved machine were not traced", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: Only 3 of 16 runs of the live check were free of violations, even after it was mended and they were judged again. Most that are left are K88.
+
+**No test of its own can be expected to fail.** Which runs have violations depends on the machine's load, and CI does not run the live check. The late verdicts have K88's test.

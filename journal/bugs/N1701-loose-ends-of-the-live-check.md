@@ -11,7 +11,7 @@ Class: TEST
 
 Two more turned up while the carrier was built. The 298 of 300 drops that a test told with shorter holds are traced in [N1890](N1890-lapse-excuses-several-copies.md). And one starved `bench cluster` had a wrong verdict, whose record was lost.
 
-**Test.** None.
+**Test.** None can show them. Each happened once, in real time, and left no record.
 
 **Read again,** by a model. The count of policy drops may be the check's fault that [N1952](N1952-live-check-and-keepalives.md) now describes, if it was too low and in a stream.
 The dead witness and the wrong verdict left no record, and reading cannot trace them.

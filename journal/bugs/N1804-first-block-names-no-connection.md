@@ -10,8 +10,10 @@ On a third machine it could fit no packets to blocks that were `tap_blind`, with
 
 **Cause.** Not known. A block is left unnamed on purpose when two connections share a tag (K16), and the run had over 100 such pairs, so the checker may be wrong about the first two.
 
-**Test.** None.
+**Test.** None can show what is left, the third machine's case. It happened once, on a fleet that we no longer have, and its record was not kept.
 
 **Traced in part,** by a model that read the code. For the two unnamed blocks the checker has a fault that fits. `BlockOrder::add`, in lab/check/block_order.cc, objects with "its flow names no connection" to every own flow
 that was never named, and makes no exception for a mixed block. A mixed block names none and ends its flow, so the objection comes just when it is the flow's first, as in both cases.
 The checker should give such a block the packets of its tag. That the two were mixed is not shown, and the third machine's case is not traced.
+
+That fault of the checker is mended, as [N2923](N2923-checker-refuses-mixed-first-block.md).

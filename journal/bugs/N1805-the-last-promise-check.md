@@ -31,3 +31,5 @@ Class: WRONG
 **Run again** by a developer (a model), once each, on six cores that also compiled. Inline 21 had only N1952's first case. Vxlan 22 had 159 violations: 123 `unknown_without_cause`, 27 `policy_count_wrong`
 and 9 `tampering_unnamed`. All 49 that were printed are on the chain of 3,000 packets/s, whose verifier logged that it could not catch up and skipped 42 s.
 The check was left as it is, since a skip at that rate should not pass unseen. The wrong connection did not come back. [N2982](N2982-live-check-behind-a-nat.md) mended a fault of matching that could give one.
+
+**No test of its own can be expected to fail.** CI does not run the live check, and a seed does not fix its timing. The late verdicts have K88's test. The wrong connection was seen once, and its record was not kept.

@@ -8,7 +8,7 @@ Class: TEST
 - Seed 21: a keepalive that was dropped at 0.8 s was told in a stray that ends at 35.7 s, and only as a sequel. Taps had had trouble meanwhile. `may_be_a_second_trace` looks for trouble before the deed, where a stream needs it before the telling.
 - Seed 31, with `--faults all clocks`: no block counts a keepalive that the firewall denied at 88.5 s, just before the traffic ended. Its block is `identical_copies`, so it is not vouched for. [N1701](N1701-loose-ends-of-the-live-check.md) has a like count.
 
-**Test.** None.
+**Test.** None in CI. The check judges only a record of real taps, which takes five quiet cores for four minutes, and seed 31's was not kept.
 
 **Traced since,** by a model. Both look like faults of the check.
 

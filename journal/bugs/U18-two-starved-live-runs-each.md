@@ -9,6 +9,6 @@ Two starved live runs each had one wrong verdict about a drop that was never tra
 
 **How to see it.** `bench cluster --rate 16800 --chains 27 --servers 4 --repeats 0.01 --seed 202` on two cores; 205 with `--strays 10`
 
-**Test.** None yet.
+**Test.** None can show it. Both runs depended on how the machine starved them, neither kept a record, and their seeds have passed since.
 
 **Run again** on d532ee2e, once each, on two cores of a busy machine: no violation, and 96% timely coverage. Nothing shows that the cause is mended.

@@ -63,10 +63,12 @@ constexpr std::array<uint64_t, 3> kMiscounting{74200001486, 73100024990, 7310004
 
 bool keeps_promises(uint64_t seed) { return simulate(seed).violations.empty(); }
 
+// Open: K57
 TEST_F(Simulations, Open_N1802_DoubtNoMoreThanTheyNeedInAnySeed) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(std::ranges::all_of(kDoubting, keeps_promises)), "kDoubting");
 }
 
+// Open: K106
 TEST_F(Simulations, Open_U13_KeepEveryPromiseInAnySeed) {
   const bool kept =
       std::ranges::all_of(kMiscounting, keeps_promises) && std::ranges::all_of(kDoubting, keeps_promises);

@@ -1,4 +1,6 @@
 // The audit must pass right verdicts, and catch each wrong one planted among them.
+#include <gtest/gtest-spi.h>
+
 #include <ranges>
 
 #include "tests/verify/verdicts/expect.h"
@@ -121,6 +123,12 @@ TEST_F(DroppedTwin, NeedsItsKindAndHopStatedOrListed) {
 TEST_F(DroppedTwin, NeedsItsOwnConnectionNamed) {
   ++finding().connection->src_port;
   EXPECT_THAT(wrong(), Contains(HasSubstr("false finding")));
+}
+
+TEST_F(DroppedTwin, Open_U46_IsNotExcusedByABlindnessOfAMinuteLater) {
+  excuse_both(Reason::kTapBlind);
+  history_.blind_until = {{history_.acts[0].to, kStart + 60 * kSecond}};
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(wrong(), Contains(HasSubstr("missed with no excuse"))), "excuse");
 }
 
 TEST_F(DroppedTwin, IsNotExcusedByHavingACopy) {
