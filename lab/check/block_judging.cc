@@ -19,7 +19,8 @@ uint64_t ChainChecker::find_mixed(const Verdict& verdict) {
     const std::vector<uint64_t> kin = ids_.kin(first->connection);
     const auto shares_its_tag = [&](const Departure* other) {
       const uint64_t difference = other->connection ^ first->connection;
-      return difference != 0 && ((difference & ids_.flow_mask()) == 0 || std::ranges::binary_search(kin, other->connection));
+      return difference != 0 &&
+             ((difference & ids_.flow_mask()) == 0 || std::ranges::binary_search(kin, other->connection));
     };
     if (std::ranges::any_of(packets, shares_its_tag)) return first->connection;
   }
@@ -148,7 +149,8 @@ bool ChainChecker::judge(const Reading& reading, bool last_chance) {
   block_.reading = reading;
   if (verdict.flow != kPoolFlow && reading.connection == 0) {
     block_.reading.connection = find_mixed(verdict);
-    if (block_.reading.connection == 0) return violation("block_order", verdict, "its flow names no connection"), true;
+    if (block_.reading.connection == 0)
+      return violation("block_order", verdict, "its flow names no connection"), true;
   }
   gather(block_);
   const Bounds bounds = bounds_of(block_);

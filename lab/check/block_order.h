@@ -12,8 +12,8 @@ namespace cw::lab {
 // after a record of a gap in its log.
 class BlockOrder {
  public:
-  // Returns the connection_id() of the verdict's flow, or 0 if it is not one connection's. The caller must check
-  // that of a connection's flow, whose first block may be of two that share a tag.
+  // Returns the connection_id() of the verdict's flow, or 0 if it is not one connection's. The caller must
+  // check that of a connection's flow, whose first block may be of two that share a tag.
   Result<uint64_t> add(const Verdict& verdict, const ConnectionIds& ids = {});
 
  private:

@@ -55,7 +55,9 @@ void SimPath::add_tap(sim::Process& process, const std::string& packet_address) 
 void SimPath::note_permissions(const sim::Process& witness, Permissions permissions) {
   for (Place& place : taps_) {
     if (place.process != &witness) continue;
-    place.normalizes_until = (permissions & kNormalize) != 0 ? kForever : std::min(place.normalizes_until, world_.now() + kLongestWait);
+    place.normalizes_until = (permissions & kNormalize) != 0
+                                 ? kForever
+                                 : std::min(place.normalizes_until, world_.now() + kLongestWait);
   }
 }
 
@@ -104,7 +106,8 @@ void SimPath::send(const Offer& offer, uint32_t serial, std::optional<Tamper> ta
   history_.packets.back().unlogged = bypasses;
   history_.packets.back().renumbered =
       (std::ranges::count(layout_.functions, Translation::kEverything, &FunctionSettings::translation) > 0 ||
-       std::ranges::any_of(taps_, [&](const Place& each) { return world_.now() <= each.normalizes_until; })) &&
+       std::ranges::any_of(taps_,
+                           [&](const Place& each) { return world_.now() <= each.normalizes_until; })) &&
       packet::Shape(packet::parse(Bytes(flight.datagram).subspan(packet::kVxlanSize))).size == 0;
   if (bypasses) return enter_link({0, 1}, std::move(flight));
   enter_tap(0, tap::Side::kIn, std::move(flight));

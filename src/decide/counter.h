@@ -168,8 +168,8 @@ class Counter {
   bool has_drained(Nanos time) const;  // As in Core.
   size_t inside() const { return inside_; }
   size_t recalled() const {
-    return std::max(
-        {recall_.size(), held_.size(), expected_.size(), lost_.size(), owed_.size(), owed_as_.size(), displaced_.size()});
+    return std::max({recall_.size(), held_.size(), expected_.size(), lost_.size(), owed_.size(),
+                     owed_as_.size(), displaced_.size()});
   }
   size_t unindexed() const { return recall_.size() - recall_.indexed(); }
   size_t bytes() const;

@@ -17,9 +17,11 @@ boost::container::small_vector<uint64_t, 2> names_of(uint64_t name, const NextNa
   return {name};
 }
 
-// What a stranger makes of a packet that it may be. If a link above owes a copy, the finding will be about that one.
+// What a stranger makes of a packet that it may be. If a link above owes a copy, the finding will be about
+// that one.
 Ending suspicion_from(const Stranger& stranger, bool has_its_bytes, uint8_t hop) {
-  if (!stranger.excused && !stranger.near_gap) return {stranger.is_owed && has_its_bytes ? Fate::kCopies : Fate::kMissing, hop};
+  if (!stranger.excused && !stranger.near_gap)
+    return {stranger.is_owed && has_its_bytes ? Fate::kCopies : Fate::kMissing, hop};
   return {Fate::kGap, hop, stranger.forgot ? kMayBeOld : stranger.cause};
 }
 
@@ -37,7 +39,8 @@ void Counter::for_each_named(const auto& by_digest, const Fates& fates, const au
       if (const auto found = by_digest.find(digest); found != by_digest.end()) visit(copies, found->second);
     };
     look_up(copies.names.digest);
-    for (uint32_t i = copies.open; i < copies.size(); ++i) fates.for_earlier_digests(copies.entries[i].id, look_up);
+    for (uint32_t i = copies.open; i < copies.size(); ++i)
+      fates.for_earlier_digests(copies.entries[i].id, look_up);
   }
 }
 
@@ -62,10 +65,11 @@ void Counter::find_detours(std::span<const Stranger> below, Tick& tick) {
   boost::unordered_flat_map<uint64_t, Detour> by_digest;
   for (const Stranger& stranger : below) {
     // Beside a gap of its own it is likelier the packet itself.
-    if (stranger.at_mirror || (stranger.near_gap && stranger.seen.lo <= exit_gaps_.widest().until + kStallLimit))
+    if (stranger.at_mirror ||
+        (stranger.near_gap && stranger.seen.lo <= exit_gaps_.widest().until + kStallLimit))
       continue;
-    by_digest[stranger.names.digest] = {static_cast<uint8_t>(stranger.hop), stranger.to, stranger.names.digest,
-                                        suspicion_from(stranger, true, hop_)};
+    by_digest[stranger.names.digest] = {static_cast<uint8_t>(stranger.hop), stranger.to,
+                                        stranger.names.digest, suspicion_from(stranger, true, hop_)};
   }
   if (by_digest.empty() || kind_ == Hop::kMirror) return;
   for_each_named(by_digest, tick.fates, [&](Copies& copies, const Detour& detour) {
@@ -87,7 +91,9 @@ void Counter::trace(std::span<Stranger> own, std::span<Stranger> below) {
     if (rules_.may_drop || !stranger.near_gap) by_name[name_of(stranger.names)].push_back(&stranger);
   }
   for (Stranger& stranger : below) {
-    if (!rules_.may_drop || stranger.at_mirror || !(owed_.has(name_of(stranger.names)) || owed_as_.has(stranger.names.digest))) continue;
+    if (!rules_.may_drop || stranger.at_mirror ||
+        !(owed_.has(name_of(stranger.names)) || owed_as_.has(stranger.names.digest)))
+      continue;
     stranger.clue = Half::kBlocked;
     stranger.clue_hop = hop_;
     stranger.lone = false;
@@ -436,8 +442,7 @@ void Counter::look(Outlook& outlook, Nanos now) const {
     const bool is_early =
         owed != kForever && now < copies.suspect_from + kDetourWait + kLongestCopies && !rules_.may_drop;
     if (copies.suspects > 0) outlook.traced = std::min(outlook.traced, is_early ? copies.born : owed);
-    if (copies.holds_detour() && owed != kForever &&
-        now < copies.detour->at + 2 * kStallLimit)
+    if (copies.holds_detour() && owed != kForever && now < copies.detour->at + 2 * kStallLimit)
       outlook.traced = std::min(outlook.traced, copies.detour->at);
     if (copies.entered == 1) continue;
     for (const uint64_t name :

@@ -44,7 +44,8 @@ size_t Counter::bytes() const {
          (inside_ - singles_.size()) * sizeof(Copies::Entry) +
          singles_.bucket_count() * sizeof(*singles_.begin()) + passes_.capacity() * sizeof(passes_[0]) +
          claims_.capacity() * sizeof(Claim) + recall_.bytes() + held_.bytes() + expected_.bytes() +
-         lost_.bytes() + owed_.bytes() + owed_as_.bytes() + displaced_.bytes() + parted_.bytes() + forgotten_.bytes();
+         lost_.bytes() + owed_.bytes() + owed_as_.bytes() + displaced_.bytes() + parted_.bytes() +
+         forgotten_.bytes();
 }
 
 void Counter::rename(const std::function<void(Names&)>& rename, bool was_expected) {

@@ -94,7 +94,8 @@ void Fates::trim() {
 size_t Fates::bytes() const {
   size_t bytes = 0;
   for (const std::vector<Track>& instances : tracks_) {
-    for (const Track& track : instances) bytes += track.cells.capacity() * sizeof(Cell) + track.digests.capacity() * sizeof(uint64_t);
+    for (const Track& track : instances)
+      bytes += track.cells.capacity() * sizeof(Cell) + track.digests.capacity() * sizeof(uint64_t);
   }
   return bytes;
 }

@@ -129,7 +129,7 @@ class Fates {
   void transfer(Archive& archive, Track& track, size_t point, size_t& most_places);
 
   std::vector<std::vector<Track>> tracks_;  // By point and instance.
-  size_t first_kept_ = SIZE_MAX;  // No point before it has digests.
+  size_t first_kept_ = SIZE_MAX;            // No point before it has digests.
   Id last_transferred_{};
 };
 

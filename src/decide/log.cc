@@ -106,7 +106,8 @@ void Log::transfer(Archive& archive, Fates& fates, Nanos now) {
     bool has_alias = sighting.alias != 0;
     bool is_steered = sighting.not_from != 0;
     bool has_other = sighting.other_envelope != 0;
-    archive.flags(sighting.again, is_tied, is_unwell, has_ttl, is_short, has_alias, is_steered, has_other, sighting.is_other_plain);
+    archive.flags(sighting.again, is_tied, is_unwell, has_ttl, is_short, has_alias, is_steered, has_other,
+                  sighting.is_other_plain);
     archive.bounds(sighting.lo, sighting.hi);
     if (archive.reading()) hi_ = std::max(hi_, sighting.hi);
     if (archive.reading() && i >= taken_) {

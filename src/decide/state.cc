@@ -373,7 +373,8 @@ void Core::State::trace_strangers(Tick& tick) {
     const auto dropper = std::find_if(chain_.begin() + where.first, chain_.end(),
                                       [](const Hop& hop) { return hop.rules.may_drop; });
     counter.find_detours({std::ranges::upper_bound(strangers_, dropper - chain_.begin(), {}, &Stranger::hop),
-strangers_.end()}, tick);
+                          strangers_.end()},
+                         tick);
     counter.trace(own, {below, strangers_.end()});
   }
   for (int hop = 0; teller_.is_flooded(strangers_.size()) && hop < std::ssize(chain_); ++hop)

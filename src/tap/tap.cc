@@ -53,7 +53,8 @@ bool may_be_answer(const packet::Parsed& packet) {
   const uint8_t proto = packet.connection.proto;
   if (proto == packet::kTcp)
     return segment.size() >= packet::kTcpSize && (segment[packet::kTcpFlagsAt] & packet::kTcpRst) != 0;
-  return proto == packet::kIcmp || proto == packet::kIcmp6 || packet::chatter_of(packet) != packet::Chatter::kNone;
+  return proto == packet::kIcmp || proto == packet::kIcmp6 ||
+         packet::chatter_of(packet) != packet::Chatter::kNone;
 }
 
 Traits traits_of(const Arrival& arrival, const packet::Parsed& packet) {

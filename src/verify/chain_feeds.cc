@@ -85,7 +85,8 @@ bool ChainFeeds::find_silent(Nanos now, Nanos waiting_since) {
     });
     // One that answers has no such log, and one that was taken away may never answer.
     const bool may_return = point.link->last_heard() <= now - kMissed && point.unlisted_by == kForever;
-    point.is_spared = is_missed && may_return && !point.silent && waiting_since < point.missed_since - kLongBacklog && now < spares_until_;
+    point.is_spared = is_missed && may_return && !point.silent &&
+                      waiting_since < point.missed_since - kLongBacklog && now < spares_until_;
     // The wait costs nothing while another stage holds the chain up.
     if (point.is_spared && (spares_until_ == kForever || !all_answer(now))) spares_until_ = now + kSparedFor;
     const bool silent = is_missed && !point.is_spared;
@@ -252,7 +253,8 @@ ClockNote::Recollection ChainFeeds::recall_last_owners_note(Nanos now) const {
     if (former) placed.push_back(*former);
     doubt = std::max(doubt, placing->doubt_until);
   }
-  return ClockNote::take(noted, {std::max(oldest->time, doubt)}, 0, doubt).recall({placed.data(), placed.size()}, {now});
+  return ClockNote::take(noted, {std::max(oldest->time, doubt)}, 0, doubt)
+      .recall({placed.data(), placed.size()}, {now});
 }
 
 void ChainFeeds::leave_own_note() {
@@ -317,8 +319,8 @@ bool ChainFeeds::stuck(Nanos now) {
   for (Point& point : points_) {
     const Nanos through = point.link->through(point.feed);
     const bool paused = point.feed.state == TapLink::Feed::State::kPaused;
-    if (std::exchange(point.tended_through, through) != through || paused || point.silent || point.is_spared ||
-        point.feed.succeeded_at || point.patience < kForever)
+    if (std::exchange(point.tended_through, through) != through || paused || point.silent ||
+        point.is_spared || point.feed.succeeded_at || point.patience < kForever)
       point.moved_at = now;
     stuck |= now - point.moved_at > kOneTapSilent;
   }

@@ -687,7 +687,8 @@ void OwnedChain::watch_backlog(Nanos now) {
   // Waits for packets that may yet come can also keep a chain far behind, and those end in verdicts.
   const bool overworked =
       (away() || (heavy_ && heavy_->yields) || backed_up_ || !reading_) && feeds_.all_give(now);
-  if (catch_up_.hopeless(now, decided_through(), overworked, feeds_.through())) return skip_backlog("cannot catch up");
+  if (catch_up_.hopeless(now, decided_through(), overworked, feeds_.through()))
+    return skip_backlog("cannot catch up");
   list_->set_wasted(catch_up_.wasted() / kSecond, decided_through());
 }
 

@@ -359,11 +359,11 @@ class Recovery {
   std::vector<bool> may_drop_;                         // By the point above the function.
   std::vector<bool> lets_out_unknown_;  // Likewise: only its witness can tie a blocked packet that returns.
   Makers makers_;
-  std::vector<Source> sources_;         // By index.
-  uint32_t instances_version_;          // Of the oldest list that is still needed,
-  std::deque<Change> later_lists_;      // and those that follow.
-  bool knows_first_list_;               // The first settings' logs began under that one.
-  std::set<uint8_t> unread_points_;     // As in Span::lacks_instances().
+  std::vector<Source> sources_;      // By index.
+  uint32_t instances_version_;       // Of the oldest list that is still needed,
+  std::deque<Change> later_lists_;   // and those that follow.
+  bool knows_first_list_;            // The first settings' logs began under that one.
+  std::set<uint8_t> unread_points_;  // As in Span::lacks_instances().
   std::unique_ptr<const tap::Steering> steering_;
   std::map<decide::Source, Nanos> leavers_;  // Those that are not read. No packet reached them after this.
   bool seated_ = false;

@@ -132,7 +132,8 @@ void steer(const tap::Steering& steering, uint8_t point, const std::function<int
       packet.route = route_of(steering, point, packet.envelope);
       continue;
     }
-    std::optional<uint32_t>& known = by_marks[steering.marks_in(packet.envelope)][steering.may_be_answer(packet.envelope)];
+    std::optional<uint32_t>& known =
+        by_marks[steering.marks_in(packet.envelope)][steering.may_be_answer(packet.envelope)];
     if (!known) known = not_from(packet.envelope);
     packet.not_from = *known;
   }

@@ -172,8 +172,8 @@ TEST_F(Instances, WhatPassedOneThatWasCutOffIsUnknownAndNoMore) {
   expect_clean();
 }
 
-// The tagger is cut off for 18 s, in which the first instance drops five packets. Its witness is cut off from 2 s
-// before that ends.
+// The tagger is cut off for 18 s, in which the first instance drops five packets. Its witness is cut off from
+// 2 s before that ends.
 size_t drops_told(bool moves, Nanos cut) {
   NetworkRig rig(1, {{"tagger"}, {"fw", 2}, {"exit"}}, 200);
   sim::Network& network = rig.world().network();

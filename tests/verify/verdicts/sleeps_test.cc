@@ -200,8 +200,8 @@ TEST(Sleeps, N595_OneAccusesNobodyIfAllOtherTapsHaveRestarted) {
   }
 }
 
-// A new owner waits for the exit. Meanwhile the last witness comes back with a clock that has begun again. The
-// first link loses 50 packets.
+// A new owner waits for the exit. Meanwhile the last witness comes back with a clock that has begun again.
+// The first link loses 50 packets.
 PlayedChain::Counts findings_after_a_reboot(Nanos standstill) {
   PlayedChain chain;
   sim::Process& witness = chain.tap(PlayedChain::kExit - 1);
