@@ -17,4 +17,4 @@ This replaces the 32 bits that were kept for functions with several instances, w
 **Cost.** Only behind such a function: 8 bytes for each undecided packet, and a second name for each blocked one. In a tick with extra packets, each packet inside a later hop is followed up the chain.
 Checkpoints no longer hold a label for any sighting but a tagger's.
 
-**Test.** `OtherWays.N3061_*`, with retries, a save and a new key. The tester's script passed on the real programs (2 runs).
+**Test.** `OtherWays.N3061_*`, with retries, a save and a new key. The tester's script passed on the real programs (2 runs). We saw the test fail without the fix.

@@ -20,4 +20,4 @@ For 7 and 8 of them both blocks were vouched for, and the copy read `inject` (2 
 
 **Cost.** A replay among identical packets of which a firewall has just blocked one reads `reroute`, with `inject` under `or`.
 
-**Test.** `OtherWays.N3062_*`. The tester's script passed on the real programs (2 runs).
+**Test.** `OtherWays.N3062_*`. The tester's script passed on the real programs (2 runs). We saw the test fail without the fix.

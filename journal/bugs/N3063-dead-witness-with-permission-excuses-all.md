@@ -15,4 +15,4 @@ A blind function with `reject` or `link_talk` excuses only those, of what it doe
 
 **Cost.** One keyed bit of the envelope on such chains, which leaves at least 32.
 
-**Test.** `Selectors.N3063_*`, which also has an honest ICMP error from the blind function. The tester's script passed on the real programs (2 runs).
+**Test.** `Selectors.N3063_*`, which also has an honest ICMP error from the blind function. The tester's script passed on the real programs (2 runs). We saw the test fail without the fix.

@@ -15,4 +15,4 @@ If only the process restarted, all were told (1 run). So they were with a cut of
 
 **Cost.** None.
 
-**Test.** `Sleeps.N3201_*`, which also has a true standstill before the reboot. The tester's script passed on the real programs (1 run).
+**Test.** `Sleeps.N3201_*`, which also has a true standstill before the reboot. The tester's script passed on the real programs (1 run). We saw the test fail without the fix.

@@ -13,7 +13,3 @@ In three more runs the verifier or the spare was 1 s fast, and logged that a clo
 [N595](N595-short-standstill-missed.md)'s second fix names this cost. The manual and the known issues do not.
 
 **Test.** `tests/finds/history/fast_verifier_clock_excuses_outage.py`, which is expected to fail.
-
-**Why N595's fix stays,** by a developer (a model). Without it, such a witness's unseen standstill accuses its function. With it the outage is told as of unknown contents, and none of its blocks was going to be clean, since the tagger's log is lost.
-A standstill explains only the packets that were inside the function at one moment. But nothing says which moment, and the core has no gap without a time. That was not built.
-The ledger's age of the mark is no third clock: it is out by the verdicts' delay, of up to 2 s.

@@ -617,7 +617,6 @@ TEST_F(CheckerTest, LetsFlowsGoOnAfterTheRecordOfAGapButSkipNothingMore) {
   EXPECT_THAT(check().violations, Contains(Key("block_order")));
 }
 
-// The API names no connection for a block that two have shared.
 TEST(BlockOrder, LetsOnlyAFlowThatMayHaveLivedInAGapSkipNumbers) {
   BlockOrder order;
   ASSERT_TRUE(order.add({.log = 1, .last_time = kStart, .reason = Reason::kTapBlind, .open_ended = true}));
