@@ -1,0 +1,14 @@
+# N3401: If one tap hears of a narrower `may_drop` half a minute late, the packets that the function held read `inject`.
+
+Status: open
+Class: WRONG
+
+**Found by.** A tester (a model), on the real programs of 8ab716aa, first in a random run.
+
+**How it showed.** chains.md says that a packet "that entered under `may_drop` may still be held for 30 s". A firewall held ten UDP packets for 12 s, and meanwhile its `may_drop` became `drop tcp`. The exit was paused for 36 s.
+All ten were told as injected (2 runs of 2). With no pause there was no finding (1 run). 73ce32a2 and 518afbab have it too (1 run each). It is what is left of N3104.
+In the random runs a paused tagger or witness did the same, and a packet that a link held across the change was counted twice.
+
+**Cause.** Only read. The old core runs on to the end of the last log, and forgets its blocked and lost packets as its time passes. Only then is `Leftovers::of` called, though the next core begins where the first log ended.
+
+**Test.** `tests/finds/history/late_tap_accuses_former_holder.py`, which is expected to fail.
