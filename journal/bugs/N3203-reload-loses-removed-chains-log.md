@@ -1,6 +1,6 @@
 # N3203: A witness's reload loses the unread log of a chain that is being removed, so tampering in its backlog gets no finding.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 73ce32a2.
@@ -9,6 +9,10 @@ Class: CLEAN
 None of 20 packets that its function dropped from 3 to 7 s got a finding (2 runs of 2). They read `tap_blind`. Without the removal all were told (1 run). 518afbab has it too (1 run).
 The reload of an instance that had just left the chain lost its log too: 25 drops of 25 were untold (2 runs of 2), and none without the reload (1 run). That witness had no other chain. The script does not have this case.
 
-**Cause.** Only read. `Tap::save_logs` passes over a chain that is `removed`, though its verifier has yet to read it. It saves retired logs only beside a present one, and `TapServer::step_down` hands nothing over if no chain is left.
+**Cause.** `Tap::save_logs` passes over a chain that is `removed`, though its verifier has yet to read it. It saves retired logs only beside a present one, and `TapServer::step_down` hands nothing over if no chain is left.
 
-**Test.** `tests/finds/history/reload_loses_removed_chains_log.py`, which is expected to fail.
+**Fix.** A developer (a model) took that condition out. A chain that is being removed is handed on like any other. One whose points another chain has taken is not watched, so it is still not handed on.
+
+**Cost.** None.
+
+**Test.** `AWitness.N3203_*` failed without the fix. The tester's script passed on the real programs (1 run).

@@ -1,6 +1,6 @@
 # N3204: After its edge server's restart, a chain of one function gets no finding for the whole outage if the new verifier's wall clock is 1 s ahead of the last one's.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 73ce32a2.
@@ -12,4 +12,19 @@ In three more runs the verifier or the spare was 1 s fast, and logged that a clo
 **Cause.** `lags_walls` in `ClockNote::recall`. If only one tap has not restarted, its clock is compared with the two verifiers' wall clocks, and their difference passes for a standstill. All the backlog is then blind, and not only that second.
 [N595](N595-short-standstill-missed.md)'s second fix names this cost. The manual and the known issues do not.
 
-**Test.** `tests/finds/history/fast_verifier_clock_excuses_outage.py`, which is expected to fail.
+**Fix.** By a developer (a model). The last clock has stood still only if it lags the ledger's clock too. A claim already says how long ago the mark was saved, and the mark's date is no later than that saving.
+The mark and the note must then be by the same wall clock, so the first verdicts after a step forward are saved with a checkpoint.
+
+| Option | Verdict |
+|---|---|
+| Undo that part of N595's fix | A standstill of any length would again accuse the function. |
+| Excuse only what fits in the difference | Nothing says when the standstill was, so any 3 s of drops would fit. |
+| Ask the lone tap's wall clock | It stands still with the other. |
+| Have the ledger date each checkpoint | Exact, but a new stored field. |
+| **The ledger's age of the mark** | No new field. |
+
+**What failed.** The ledger's clock with no such checkpoint. If the edge server's clock had stepped since the last one, the outage was still excused (4 of the test's 6 cases).
+
+**Cost.** One checkpoint for each step. The mark's date trails its saving by the time that a verdict takes, so a lone clock's standstill that is shorter than that is missed. So is one in which the ledger's clock stood too. Both are part of N595.
+
+**Test.** `Sleeps.N3204_*` failed without the fix, and `Sleeps.N595_OneAccusesNobody*` still passes with its standstill of 0.5 s. `ClockNote.N3204_*` was written after the fix. The tester's script passed on the real programs (1 run).

@@ -39,12 +39,12 @@ The cautious answer would be to accuse no loss that fits in 10 ms, which is ever
 **Reopened.** This entry was "a new owner misses a short standstill of a tap's clock", with the status "limit". A model that reviewed 27175e74 found this left, in its own words and figures: Packets that a machine misses in a short, unseen standstill read `drop`. **Should answer unknown** where the verifier knows that it cannot tell: just after a known sleep, and when every other clock has restarted. Under 10 ms, and within drift, it is a true limit.
 
 **Second fix.** Both showed in the simulator. A machine that had ever slept hid every later standstill of under 1 s from a new owner. Its clock now has that error only against a note from before the sleep (`Sleeps.N595_AnEarlierSleep*`).
-And a witness that alone had not restarted accused its function. The last clock is now compared with the two verifiers' wall clocks (`Sleeps.N595_OneAccusesNobody*`). If those are apart, that backlog may prove nothing.
+And a witness that alone had not restarted accused its function. The last clock is now compared with the two verifiers' wall clocks (`Sleeps.N595_OneAccusesNobody*`). If those were apart, that backlog proved nothing, so it is now compared with the ledger's clock too ([N3204](N3204-fast-verifier-clock-excuses-outage.md)).
 
 **What failed.** To doubt every backlog with a known sleep in it, as the reviewer asked. That is N430 again: its two scripts failed, since a blink of one machine then erases a whole backlog's findings.
 
 **Left, and proposed as a limit.** The first three cases above; one of under 1 s between the same two readings as a known sleep, which reads just as N430's sleep does when Linux has counted it in whole seconds;
-and a lone clock's standstill that the wall clocks' difference hides. `Sleeps.Open_N595_*` shows the second.
+and a lone clock's standstill that the wall clocks' difference or the last verdict's delay hides. `Sleeps.Open_N595_*` shows the second.
 
 **Review of that proposal,** by a second model. It stays open. The first three cases are limits. In the other two the verifier knows that it cannot tell, and "unknown" is possible. What failed doubted every hop, which is why N430 came back: its drops are far from the tap that slept.
 Not tried: to doubt only the two hops beside that tap, only in that backlog, and only losses that fit in the clock's error. A false `drop` is worse than that loss of coverage.

@@ -16,6 +16,7 @@ void MemorySink::claim(ChainId chain, uint32_t /*group*/, uint64_t /*assignment*
   later(chain, [this, chain, completeness = std::move(completeness), done = std::move(done)] {
     MemoryLedger::Chain& stored = ledger_.chains[chain];
     ++stored.saved.epoch;
+    if (stored.marked_at) stored.saved.mark_age = ledger_.now() - *stored.marked_at;
     stored.completeness = completeness;
     later(chain, [done, saved = stored.saved] { done(saved); });
   });
@@ -32,6 +33,7 @@ void MemorySink::append(VerdictBatch batch, std::function<void(Status)> done) {
     stored.saved_at.resize(stored.verdicts.size(), ledger_.now());
     stored.saved.next_sequence += batch.verdicts.size();
     stored.saved.mark = std::move(batch.mark);
+    stored.marked_at = ledger_.now();
     if (!batch.checkpoint.empty()) stored.saved.checkpoint = std::move(batch.checkpoint);
     later(batch.chain, [done] { done({}); });
   });

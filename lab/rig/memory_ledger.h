@@ -12,6 +12,7 @@ namespace cw::lab {
 struct MemoryLedger {
   struct Chain {
     SavedChain saved;
+    std::optional<Nanos> marked_at;
     std::vector<Verdict> verdicts;
     std::vector<Nanos> saved_at;  // For each verdict.
     VerdictSink::Completeness completeness;

@@ -53,8 +53,7 @@ std::string Tap::save_logs(const std::set<ChainId>& chains, Nanos now) {
   PullAnswer saved{.boot = logs_.boot(), .now = now};
   LapseLog::Position lapses;
   for (const auto& [id, logs] : logs_.by_chain()) {
-    const Chain& chain = *find(id);
-    if (!chains.contains(id) || chain.removed || remembers(chain, now)) continue;
+    if (!chains.contains(id) || remembers(*find(id), now)) continue;
     lapses.follow(id);
     for (Log* log : logs) {
       for (const Logs::Retired& earlier : logs_.retired(log->key()))

@@ -17,6 +17,7 @@ constexpr uint64_t kPacketsWorthAVerdict = 10;  // In the time that a replay tak
 // A note of the clocks dates the mark to a thousandth of its age. Idle chains take turns to save one.
 constexpr Nanos kOldestNote = 120 * kSecond;
 constexpr ChainId kNoteTurns = 30;
+constexpr int64_t kLeastStepMs = 50;
 
 // A tagger may stay away for good, so a chain's age is not saved beyond this.
 constexpr Nanos kOldestSaved = 60 * kSecond;
@@ -88,11 +89,14 @@ bool ChainList::add(std::vector<Verdict> verdicts, ChainVerifier& verifier, cons
   const bool has_caught_up = verifier.take_caught_up() && !skipping_;
   if (verdicts.empty() && !new_log && !new_doubt && !owed && !has_caught_up) return moved;
   Outbox::Item item{std::move(verdicts), mark_, std::nullopt, progress.decided};
-  if (new_log || new_doubt || has_caught_up || verifier.must_save_checkpoint() || checkpoint_due(progress)) {
+  // The next owner compares the mark's date with the note, so they must be by the same wall clock.
+  const int64_t behind = clocks_.taps.empty() ? 0 : clocks_.taps.front().behind;
+  const bool has_stepped = behind >= last_.behind + kLeastStepMs;
+  if (new_log || new_doubt || has_caught_up || has_stepped || verifier.must_save_checkpoint() || checkpoint_due(progress)) {
     item.checkpoint = checkpoint_ = verifier.checkpoint();
     item.checkpoint->clocks = clocks_;
     last_ = {runtime_.now(), progress.packets, outbox_.next_sequence(), encode(checkpoint_).size(),
-             doubt_until_};
+             doubt_until_, behind};
   }
   outbox_.add(std::move(item));
   return moved;

@@ -87,6 +87,7 @@ class ChainList {
     uint64_t sequence = 0;
     size_t bytes = 0;
     Nanos doubt_until = kLongAgo;
+    int64_t behind = 0;  // As in its note's first reading.
   } last_;
 };
 

@@ -51,14 +51,13 @@ ClockNote::Recollection ClockNote::recall(std::span<const PlacedClock> clocks, N
     }
     no_earlier = std::max(no_earlier, moment - doubt);
   }
-  if (!no_later) {
-    const int64_t by_wall = milliseconds(now.wall - now.steady) + taker_behind;
-    return {.wall_offset = std::max(nanos(by_wall), least_offset)};
-  }
-  // The last clock that is left can be compared only with the verifiers' wall clocks.
-  const int64_t by_walls = wall - taker_behind - milliseconds(now.wall - now.steady);
-  const bool lags_walls = left == 1 && taps.size() > 1 && now.wall != 0 && no_earlier > by_walls;
-  return {no_earlier > *no_later || lags_walls, nanos(wall - earliest),
+  const Nanos by_walls = nanos(milliseconds(now.wall - now.steady) + taker_behind);
+  if (!no_later) return {.wall_offset = std::max(by_walls, least_offset)};
+  // The last clock that is left is compared with the verifiers' wall clocks and the ledger's. Either alone may
+  // have leapt.
+  const Nanos wall_offset = nanos(wall - earliest);
+  const bool lags_both = left == 1 && taps.size() > 1 && wall_offset < std::min(by_walls, least_offset);
+  return {no_earlier > *no_later || lags_both, wall_offset,
           trusted_for < 0 ? kLongAgo : std::min(now.steady, nanos(*no_later - trusted_for))};
 }
 

@@ -46,7 +46,7 @@ struct ClockNote {
 
   // It can tell nothing by the taps that have restarted. If all have, it takes the reader's wall clock for
   // the taker's, which gives only `wall_offset`, and that as well as the two agree. It is then at least
-  // `least_offset`, in case the reader's has gone back too.
+  // `least_offset`, in case the reader's has gone back too. That is from the ledger's clock, and errs early.
   Recollection recall(std::span<const PlacedClock> clocks, Now now, Nanos least_offset = kLongAgo) const;
 
   int64_t wall = 0;  // On the clock by which the mark is dated.

@@ -68,6 +68,18 @@ TEST_F(AWitness, N2004_HandsItsEarlierLogsToItsNextProcess) {
   EXPECT_TRUE(next_start().value_or(LogStart()).continues);
 }
 
+TEST_F(AWitness, N3203_HandsOnTheLogOfAChainThatWaitsForItsLastVerdicts) {
+  const Subscribe from_start{.key = {chain.id()}, .settings_version = chain.version()};
+  const LogId log = next_start({from_start}).value_or(LogStart()).log;
+  chain.set_removed(true);
+  ASSERT_TRUE(tap->set_chain(chain, 9 * kSecond));
+  const std::string saved = tap->save_logs({chain.id()}, 9 * kSecond);
+  tap = start(2, 9 * kSecond);
+  pulls = 0;
+  ASSERT_EQ(tap->continue_logs(saved, {chain.id()}, 9 * kSecond), 1);
+  EXPECT_EQ(next_start({from_start}).value_or(LogStart()).log, log);
+}
+
 TEST_F(AWitness, N2005_SaysThatItDiscardsTheChainsPacketsIfItIsInline) {
   chain.mutable_functions(0)->mutable_witness()->clear_points();
   chain.mutable_functions(0)->mutable_witness()->clear_return_points();

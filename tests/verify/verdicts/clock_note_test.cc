@@ -70,5 +70,17 @@ TEST(ClockNote, GivesTheOldWallClockByTheVerifiersIfEveryTapHasRestarted) {
   EXPECT_EQ(ClockNote().recall(now, later).wall_offset, std::nullopt);
 }
 
+TEST(ClockNote, N3204_TheLastClockStoodStillOnlyIfItLagsTheWallsAndTheLedger) {
+  const std::array<PlacedClock, 2> then{{{.boot = 1}, {.boot = 2}}};
+  const std::array<PlacedClock, 2> now{{{.boot = 3}, {2, kAhead}}};
+  const ClockNote note = ClockNote::take(then, {100 * kSecond, 100 * kSecond + kWall}, kWall);
+  for (const Nanos walls : {Nanos{0}, kSecond}) {
+    for (const Nanos ledger : {Nanos{0}, kSecond}) {
+      const ClockNote::Now later{108 * kSecond + kAhead, 108 * kSecond + kWall + walls};
+      EXPECT_EQ(note.recall(now, later, kWall - kAhead + ledger).stood_still, walls > 0 && ledger > 0);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace cw::verify

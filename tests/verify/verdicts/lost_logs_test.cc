@@ -111,13 +111,15 @@ TEST_F(RecordOnAnIdleChain, IsNotNeededAfterANewKey) {
   EXPECT_EQ(length(), 0);
 }
 
-// The verifier is down for 8 s, in which every tap restarts and the tagger's wall clock steps.
+// The verifier is down for 8 s, in which every tap restarts and the tagger's wall clock steps. The ledger was
+// down too, so it cannot say how old the mark is.
 Verdict record_after_a_power_cut(Nanos step, Nanos& cut_at, Nanos verifiers_step = 0) {
   Rig rig({.rate = 200});
   rig.run_traffic(12 * kSecond);
   cut_at = rig.tap(0).wall();
   rig.verifier().kill();
   rig.run_traffic(8 * kSecond);
+  for (auto& [id, chain] : rig.ledger().chains) chain.marked_at.reset();
   rig.tap(0).step_wall(step);
   rig.verifier().step_wall(verifiers_step);
   for (size_t place = 0; place <= 4; ++place) rig.tap(place).restart();
@@ -127,7 +129,6 @@ Verdict record_after_a_power_cut(Nanos step, Nanos& cut_at, Nanos verifiers_step
   return record == rig.verdicts().end() ? Verdict() : *record;
 }
 
-// The rig's ledger cannot say how old the mark is, like one that was down too.
 TEST(RecordAfterAPowerCut, Open_N851_CoversTheLostTimeThoughEveryClockWentBack) {
   constexpr Nanos kStep = -30 * kSecond;
   Nanos cut_at = 0;

@@ -244,5 +244,30 @@ TEST(Sleeps, AnIdleChainStaysCurrentWhileItSavesItsClocks) {
   EXPECT_THAT(rig.verdicts(), testing::IsEmpty());
 }
 
+// The edge server's clock steps at one of these times. Then all is down but the witness of the IDS, which drops
+// 50 packets.
+TEST(Sleeps, N3204_AFastWallClockIsNone) {
+  constexpr size_t kWitness = 2;
+  for (const Nanos step : {kSecond, 100 * kSecond}) {
+    for (const Nanos stepped_at : {kSecond, 3 * kSecond, 7 * kSecond}) {
+      PlayedChain chain;
+      chain.play = [](size_t hop, const PlayedChain::Datagram& datagram) {
+        return hop == 2 * kWitness - 1 && PlayedChain::serial(datagram) / 50 == 16;
+      };
+      chain.world.after(stepped_at, [&] {
+        for (sim::Process* each : {chain.verifier, &chain.tap(0)}) each->step_wall(step);
+      });
+      chain.world.after(6 * kSecond, [&] { chain.verifier->kill(); });
+      chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, 10 * kMillisecond, 15 * kSecond);
+      for (size_t place = 0; place <= PlayedChain::kExit; ++place) {
+        if (place != kWitness) chain.tap(place).restart();
+      }
+      chain.verifier->start();
+      EXPECT_THAT(chain.findings(), testing::ElementsAre(testing::Pair("drop ids", 50)))
+          << step << " " << stepped_at;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace cw::lab
