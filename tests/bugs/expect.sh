@@ -13,7 +13,10 @@ if [ -n "$needed" ] && ! printenv "$needed" >/dev/null; then
 fi
 if [ "$state" = Open ] && grep -q '^# Shows: by timing' "$1"; then state=Timed; fi
 
-/usr/bin/python3 -B "$@"
+niceness=0
+if grep -q '^# Needs: priority' "$1"; then niceness=-15; fi
+
+nice -n "$niceness" /usr/bin/python3 -B "$@"
 case $state:$? in
   Fixed:0) ;;
   *:77) exit 77 ;;

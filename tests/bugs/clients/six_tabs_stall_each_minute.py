@@ -1,8 +1,10 @@
 """Six windows show a chain of a healthy cluster. Once they have loaded, none may lose its reads again.
 
 After a minute the streams take all six connections back. Control: five windows. Needs Chromium and selenium.
+It goes by the answers that each window gets. One that is short of CPU gets them late, and rightly says that it is behind.
 """
 # Fixed: N1040
+# Needs: cores
 
 import shutil
 import time
@@ -12,6 +14,15 @@ from selenium.webdriver.chrome.service import Service
 
 from harness import CONTROL, main, wait_for
 from page import FLAGS
+
+NOTE_ANSWERS = """
+window.answeredAt = [performance.now()];
+new PerformanceObserver((list) => {
+  for (const read of list.getEntries()) {
+    if (read.responseStatus === 200 && !read.name.includes('follow=')) answeredAt.push(read.responseEnd);
+  }
+}).observe({type: 'resource'});
+"""
 
 
 def body(cluster):
@@ -25,19 +36,23 @@ def body(cluster):
         def answer():
             return browser.execute_script("return document.querySelector('#answer')?.textContent ?? ''")
 
+        def in_each_window(script):
+            return [browser.switch_to.window(window) or browser.execute_script(script) for window in windows]
+
+        windows = []
         for _ in range(5 if CONTROL else 6):
             browser.switch_to.new_window("window")
+            windows.append(browser.current_window_handle)
             browser.get("http://127.0.0.1:7602/#chain=web")
             browser.execute_script("sessionStorage.setItem('token', arguments[0])", token)
             browser.refresh()
         wait_for(lambda: "No packets" in answer(), 20, "the page's answer")
         time.sleep(10)
-        longest, current_at, end = 0, time.monotonic(), time.monotonic() + 65
-        while time.monotonic() < end and longest < 3:
-            time.sleep(0.2)
-            current_at = current_at if "behind" in answer() else time.monotonic()
-            longest = max(longest, time.monotonic() - current_at)
-    return longest >= 3, f"the answer was behind for at least {longest:.1f} s on end"
+        in_each_window(NOTE_ANSWERS)
+        time.sleep(65)
+        answers = [sorted(each) for each in in_each_window("return [...answeredAt, performance.now()]")]
+    longest = max(later - earlier for each in answers for earlier, later in zip(each, each[1:])) / 1000
+    return longest >= 3, f"a window went {longest:.1f} s with no answer to a read"
 
 
 main(body, gateways=1)

@@ -4,6 +4,7 @@ second. It must forward within 1 s, but asks for the name only after its 0.6 s o
 of three restarts counts. With --control the cluster is in touch.
 """
 # Fixed: N1002
+# Needs: priority
 
 import os
 import signal

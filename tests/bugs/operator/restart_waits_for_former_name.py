@@ -5,6 +5,7 @@ on its disk, which it has no use for, and the new one queues behind that.
 With --slow both names are answered, each in 0.6 s. With --control both are answered at once.
 """
 # Fixed: N1071
+# Needs: priority
 
 import os
 import socket

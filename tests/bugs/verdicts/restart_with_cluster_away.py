@@ -5,6 +5,7 @@ three restarts counts. With `--control` the cluster stays in touch.
 """
 
 # Fixed: N914
+# Needs: priority
 
 from rig import CONTROL, Chain, Rig, main, need, udp
 

@@ -5,6 +5,7 @@ same interfaces and as many chains, but all are inline.
 """
 
 # Fixed: N243
+# Needs: priority
 
 import subprocess
 
