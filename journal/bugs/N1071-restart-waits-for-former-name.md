@@ -10,6 +10,7 @@ Status: fixed
 
 **Fix.** A developer (a model) undid that fix. A tap that hears from the cluster in time looks up only current names.
 
-**Test.** `tests/bugs/operator/restart_waits_for_former_name.py`.
+**Test.** `tests/bugs/operator/restart_waits_for_former_name.py`. It failed on a busy machine, where the process itself is slow to start: 13 of 20 runs took over 1 s with ten copies on one core.
+It now runs at a higher priority, as do the other scripts that time a restart. Beside 15 busy loops on one core, ten runs took 0.10 to 0.13 s, and two without it 0.8 and 0.9 s.
 
 **Cost.** N1002 is open again.

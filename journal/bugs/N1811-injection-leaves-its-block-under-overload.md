@@ -3,7 +3,7 @@
 Status: open
 Class: OTHER
 
-**Found by.** A developer (a model), with `bench failover --runs kill --seconds 20 --disturb-after 10` on a loaded machine. There is no test yet.
+**Found by.** A developer (a model), with `bench failover --runs kill --seconds 20 --disturb-after 10` on a loaded machine.
 
 **How it showed.** 26 verdicts differed from the reference run's, and the bench printed ten. Two blocks went from `tampered` to `clean`, six stayed `tampered` but differed, and two were new `tampered` strays of the same chain.
 
@@ -14,3 +14,6 @@ The lab injects by adding an altered copy and passing the original. So those blo
 The second run could not settle it, since its reference lost blocks to overload too. If an injection went untold, or a harmed block read clean, the class is WRONG.
 
 **Likely cause, by reading.** `Teller` clears `beside` when a half has a rival, and `Attribution::home_of` then makes a stray of a lone injection that has an `or` list.
+
+**Test.** None can be written yet. It showed once, as a difference between two real runs of a million packets/s that both depend on the machine's speed, and no broken promise is known.
+The likely cause is no fault: the manual says that an injection just after a tap's own losses is a stray. A test would have to assert something that is not promised. What is open is the 16 verdicts that nobody saw.

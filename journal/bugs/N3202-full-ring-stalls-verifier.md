@@ -17,3 +17,10 @@ A paused tagger, and a killed witness or exit, also ended in a skip with five su
 `perf` showed `Fates::origin`, `Teller::tell`, `told_through` and `free_counts` on top. So the cost grows with the square of the rate, and `CatchUp` gives the backlog up after 10 s.
 
 **Test.** `tests/finds/history/full_ring_stalls_verifier.py`, which is expected to fail.
+
+**Tried,** by a developer (a model), on a machine whose load was 60 to 95. Neither was kept.
+
+- Less work for each waiting packet: no count of a flood that gaps can pay for, no saving of a core that is too large, and fewer look-ups in `Teller::tell`. The first two had 19 and 25% of the samples. The script still told no drop, and the rest of the profile is flat.
+- No skip while the tap's loss is over and the chain, at its pace, will be past it in 60 s. The shedder then cut the chain instead, in two runs. In a third, with no limit to the shedder's patience, the verdicts were over 40 s late and the chain skipped all the same. That is worse.
+
+The two were not tried together. A real fix must count the packets beside a gap by the run, as [K58](K58-flood-and-tagger-crash.md) needs too.
