@@ -187,13 +187,13 @@ void Shedder::cut(double watched, Nanos now) {
            tenant.rate < std::min(kSlight * fastest, kLeastRate);
   });
   const auto has_risen = [](const auto& each) { return each.second.rate > kRisen * each.second.usual; };
-  const bool is_flood = std::ranges::any_of(tenants, has_risen);
+  const auto burden = [](const auto& each) { return each.second.need + each.second.backlog; };
+  const bool is_flood = !tenants.empty() && has_risen(*std::ranges::max_element(tenants, {}, burden));
   std::erase_if(tenants, [&](const auto& each) {
     return each.second.chains.empty() || (is_flood && !has_risen(each));
   });
   while (excess > 0 && !tenants.empty()) {
-    const auto busiest = std::ranges::max_element(
-        tenants, {}, [](const auto& each) { return each.second.need + each.second.backlog; });
+    const auto busiest = std::ranges::max_element(tenants, {}, burden);
     Tenant& tenant = busiest->second;
     auto chosen = tenant.chains.lower_bound({excess, 0});
     if (chosen == tenant.chains.end()) --chosen;

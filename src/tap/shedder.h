@@ -13,7 +13,7 @@ namespace cw::tap {
 // Chooses the chains that go unwatched while a tap or a verifier has more packets than time. One missing
 // packet spoils a block, so it sheds whole chains for seconds, and those of the busiest tenant first. That is
 // the one that needs most time, or where time is not measured, has most packets. A tenant that is under half
-// as busy is spared. So is one that sends no more than usual, if another that is not spared does.
+// as busy is spared. So is one that sends no more than usual, if the busiest does.
 //
 // Only a backlog that keeps growing is overload. One that a pause or a failover left is worked off whole.
 // It reads no clock. journal/shedding.md has the reasons for its figures.

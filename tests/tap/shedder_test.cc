@@ -137,6 +137,14 @@ TEST_F(Shedding, H908_ASteadyTenantIsShedIfThatIsNotEnough) {
   EXPECT_THAT(ever_shed, testing::ElementsAre(1, 2));
 }
 
+TEST_F(Shedding, H908_TheBusiestPaysThoughItsFloodCameSlowly) {
+  chains = {{"neighbour", 60'000}, {"flooder", 135'000}};
+  run(20 * kSecond);
+  chains[0].rate = 100'000;
+  run(3 * kSecond);
+  EXPECT_THAT(ever_shed, testing::ElementsAre(1));
+}
+
 TEST_F(Shedding, H908_ASecondFloodIsShedToo) {
   chains = {{"quiet", 600}, {"flooder", 400'000}, {"another", 300'000}};
   run(5 * kSecond);
