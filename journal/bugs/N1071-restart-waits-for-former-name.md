@@ -14,3 +14,5 @@ Status: fixed
 It now runs at a higher priority, as do the other scripts that time a restart. Beside 15 busy loops on one core, ten runs took 0.10 to 0.13 s, and two without it 0.8 and 0.9 s.
 
 **Cost.** N1002 is open again.
+
+**Review of the tests,** by a second model. They are as strict. The scripts, their loads and the limit of 1 s are unchanged, and only other tests' CPU no longer counts against it.

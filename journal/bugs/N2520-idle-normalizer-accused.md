@@ -24,3 +24,5 @@ Seed 4 is back in the test.
 
 **The audit is mended.** Empty segments count as lookalikes only until 3 s after the witness takes settings without `normalize`. The witness still logs in a real one's order afterwards, so no seed's story has moved.
 `Lookalikes.N2520_*` has it. It uses a call that is new, so it was not run without the fix.
+
+**Review,** by a second model. The audit is stricter, and nothing is left.

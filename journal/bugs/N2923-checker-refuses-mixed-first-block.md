@@ -12,3 +12,5 @@ Class: TEST
 **Fix.** The checker knows which connections share a tag. It gives such a block the packets of a tag that two connections have within its time, and checks its counts as usual. If there is no such tag, it objects as before.
 
 **Test.** `CheckerTest.N2923_*`. The first run left no record, so it could not be judged again.
+
+**Review of the checker,** by a second model. It excuses a missing name only in a first block that two connections with one tag can have shared, and still checks its counts. The old test asked for less.

@@ -18,3 +18,5 @@ This replaces the 32 bits that were kept for functions with several instances, w
 Checkpoints no longer hold a label for any sighting but a tagger's.
 
 **Test.** `OtherWays.N3061_*`, with retries, a save and a new key. The tester's script passed on the real programs (2 runs). We saw the test fail without the fix.
+
+**Review of the tests,** by a second model. The new tests play the deleted script's case, and demand the same findings or more exact ones.

@@ -21,3 +21,5 @@ For 7 and 8 of them both blocks were vouched for, and the copy read `inject` (2 
 **Cost.** A replay among identical packets of which a firewall has just blocked one reads `reroute`, with `inject` under `or`.
 
 **Test.** `OtherWays.N3062_*`. The tester's script passed on the real programs (2 runs). We saw the test fail without the fix.
+
+**Review of the tests,** by a second model. The new tests play the deleted script's case, and demand the same findings or more exact ones.

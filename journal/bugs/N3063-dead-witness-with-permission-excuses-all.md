@@ -16,3 +16,5 @@ A blind function with `reject` or `link_talk` excuses only those, of what it doe
 **Cost.** One keyed bit of the envelope on such chains, which leaves at least 32.
 
 **Test.** `Selectors.N3063_*`, which also has an honest ICMP error from the blind function. The tester's script passed on the real programs (2 runs). We saw the test fail without the fix.
+
+**Review of the tests,** by a second model. The new tests play the deleted script's case, and demand the same findings or more exact ones.

@@ -17,3 +17,5 @@ All 20 read `modify` (2 runs), and none if it sent other bytes (1 run). 518afbab
 **Cost.** Such twins have only the limit of 3 s.
 
 **Test.** `OtherWays.N3064_*`, with a save and a new key. The tester's script passed on the real programs (2 runs). Its case with two functions had no script, and was not run again. The second test has such a gap. We saw both fail without the fix.
+
+**Review of the tests,** by a second model. The new tests play the deleted script's case, and demand the same findings or more exact ones.

@@ -23,3 +23,5 @@ And a tap that answers but has lost its log was waited for too, which `NetworkFa
 **What is left.** A shorter backlog, or a longer cut. Until it answers, a tap that is cut off looks like a dead one, and to wait for ever would let one dead instance stop a chain's verdicts. The time is told as `tap_blind`.
 
 **Test.** `Instances.N3065_*`, and `Instances.Open_N3065_*` for what is left. We saw the first fail without the fix.
+
+**Review of the tests,** by a second model. The new tests play the deleted script's case, and demand the same findings or more exact ones.

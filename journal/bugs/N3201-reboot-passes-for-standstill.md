@@ -16,3 +16,5 @@ If only the process restarted, all were told (1 run). So they were with a cut of
 **Cost.** None.
 
 **Test.** `Sleeps.N3201_*`, which also has a true standstill before the reboot. The tester's script passed on the real programs (1 run). We saw the test fail without the fix.
+
+**Review of the tests,** by a second model. The new tests play the deleted script's case, and demand the same findings or more exact ones.

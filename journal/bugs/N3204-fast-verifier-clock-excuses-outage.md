@@ -28,3 +28,5 @@ The mark and the note must then be by the same wall clock, so the first verdicts
 **Cost.** One checkpoint for each step. The mark's date trails its saving by the time that a verdict takes, so a lone clock's standstill that is shorter than that is missed. So is one in which the ledger's clock stood too. Both are part of N595.
 
 **Test.** `Sleeps.N3204_*` failed without the fix, and `Sleeps.N595_OneAccusesNobody*` still passes with its standstill of 0.5 s. `ClockNote.N3204_*` was written after the fix. The tester's script passed on the real programs (1 run).
+
+**Review of the tests,** by a second model. The new test has the deleted script's outage, with six kinds of step. The tests of a power cut now clear the mark's age, which the rig did not have before, so they play what they did.
