@@ -1,6 +1,6 @@
 # N3360: After the ledger's clock has stepped forward, a search of dates in an earlier outage misses verdicts whose tagger's clock was wrong.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), from reading the fix of [U20](U20-search-date-misses-verdicts-tagger.md), and then on the real programs of 8ab716aa.
@@ -10,4 +10,6 @@ A search of its date gives the verdict. The ledger's clock then steps 15 s forwa
 
 **Cause.** `Calendar::times_of` places dates that were skipped at their outage only if no time was dated in the period. The second date that U20's fix gives to earlier times now is, so the outage is left out.
 
-**Test.** `tests/bugs/clients/later_step_hides_an_outage.py`, which is expected to fail.
+**Test.** `tests/bugs/clients/later_step_hides_an_outage.py`.
+
+**Fix.** The corrected dates only widen what the search gave without them. The same script is now marked as fixed.

@@ -1,6 +1,6 @@
 # N3361: A node takes 3 s to read a fleet's settings that list no spare, so an inline tap that is started from them cannot forward within 1 s.
 
-Status: open
+Status: fixed
 Class: LATE
 
 **Found by.** A tester (a model), from reading the fix of [N3225](N3225-spare-on-ledger-machine-drops-the-others.md), and then on the real programs of 8ab716aa.
@@ -11,3 +11,5 @@ Class: LATE
 **Cause.** `imply_spares` checks all the settings once for each ledger machine.
 
 **Test.** None, since no test may check speed.
+
+**Fix.** A spare is compared only with the nodes of its own machine, by their ports. The whole is checked once, as before. We did not time it again.

@@ -55,6 +55,10 @@ std::optional<Calendar::Span> Calendar::times_of(Nanos since, Nanos until) const
   const auto& all = saved_.stretches();
   std::optional<Span> dated;
   std::optional<Span> skipped;
+  std::optional<Span> corrected;
+  const auto widen = [](std::optional<Span>& span, Span more) {
+    span = span ? Span{std::min(span->first, more.first), std::max(span->last, more.last)} : more;
+  };
   Nanos later_steps = 0;
   for (int i = all.size() - 1; i >= 0; later_steps = bounded(later_steps + all[i--].step())) {
     const Nanos end = i + 1 < all.size() ? all[i + 1].from() : kForever;
@@ -63,11 +67,12 @@ std::optional<Calendar::Span> Calendar::times_of(Nanos since, Nanos until) const
       const Nanos last = bounded(until) - bounded(all[i].least_offset() + error) + kTolerance;
       if (first > end && error == 0 && !skipped) skipped = {end, end};
       if (first > end || last < all[i].from()) continue;
-      const Span here{std::max(first, all[i].from()), std::min(last, end)};
-      dated = dated ? Span{std::min(dated->first, here.first), std::max(dated->last, here.last)} : here;
+      widen(error == 0 ? dated : corrected, {std::max(first, all[i].from()), std::min(last, end)});
     }
   }
-  return dated ? dated : skipped;
+  if (!dated) dated = skipped;
+  if (corrected) widen(dated, *corrected);
+  return dated;
 }
 
 std::optional<Nanos> Calendar::latest_time(Nanos present, Nanos ago) const {

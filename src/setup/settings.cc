@@ -74,6 +74,12 @@ Result<Role> parse_role(std::string_view name) {
   return fail(Code::kInvalid, "\"{}\" is not a role; the roles are {}", name, fmt::join(kRoleNames, ", "));
 }
 
+bool share_a_port(const NodeSettings& one, const NodeSettings& other) {
+  if (one.host != other.host) return false;
+  const std::vector<std::string> taken = ports_of(one);
+  return std::ranges::find_first_of(taken, ports_of(other)) != taken.end();
+}
+
 NodeSettings make_node(std::string name, Role role, std::string host, uint16_t port) {
   const char* everywhere = host.find(':') == std::string::npos ? "0.0.0.0" : "::";
   std::string listen = io::is_loopback(host) ? host : everywhere;

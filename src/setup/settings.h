@@ -68,6 +68,8 @@ constexpr int default_port(Role role, int first_port = kDefaultFirstPort) {
 
 NodeSettings make_node(std::string name, Role role, std::string host, uint16_t port);
 
+bool share_a_port(const NodeSettings& one, const NodeSettings& other);
+
 // A whole cluster, or one machine's part of it.
 struct Settings {
   DataFolder data{kDefaultDataFolder};

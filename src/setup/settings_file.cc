@@ -118,9 +118,10 @@ void imply_spares(Settings& settings, int first_port) {
     spare.server = ledger.server;
     spare.zone = ledger.zone;
     spare.implied = true;
-    if (!with_spares.check()) with_spares.nodes.pop_back();
+    if (std::ranges::any_of(settings.nodes, std::bind_front(share_a_port, std::cref(spare))))
+      with_spares.nodes.pop_back();
   }
-  settings = std::move(with_spares);
+  if (with_spares.check()) settings = std::move(with_spares);
 }
 
 }  // namespace

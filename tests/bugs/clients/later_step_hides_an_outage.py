@@ -4,8 +4,7 @@ right, and later steps 15 s forward. A search of the packet's true date then mis
 With `--control` there is no step. Needs libfaketime.
 """
 
-# Open: N3360
-# Shows: by timing
+# Fixed: N3360
 
 import json
 import time
