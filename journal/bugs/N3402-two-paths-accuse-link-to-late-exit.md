@@ -11,6 +11,6 @@ There was no finding without the second change, with a new key in its place, wit
 
 **Cause.** Only read, and not certain. The permission adds a leg, so the second function's points have other numbers under version 2, and their old ones again under version 3.
 The feed of version 1 then takes the start of version 3's log for its `succeeded_at`, and `ChainFeeds::ended_at` calls the old log complete until then. The gap of `outdate` begins only a second after the change.
-If so, adding a function and taking it out again would do the same.
+Adding a function and taking it out again did the same on f1f4fb41 (1 run), which fits that.
 
 **Test.** `tests/finds/history/two_paths_accuse_link_to_late_exit.py`, which is expected to fail.
