@@ -11,7 +11,7 @@ constexpr int64_t kWorkPerHalf = 32;
 constexpr int64_t kMostWork = 200'000;
 constexpr size_t kMostExcused = 4096;
 constexpr size_t kSpareBuckets = 16;  // For each half. More are left from a flood, and are given back.
-constexpr int64_t kGlance = 64;  // What a look for a free mate may always spend.
+constexpr int64_t kGlance = 64;       // What a look for a free mate may always spend.
 
 // No half comes later than this after one that it fits, unless it is of a stream that did not drain.
 constexpr Nanos kKept = kLateLimit + 2 * kStallLimit;

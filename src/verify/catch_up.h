@@ -25,10 +25,10 @@ class CatchUp {
   void note_read(Nanos time, uint64_t packets) { waiting_[time - time % kGrain + kGrain] += packets; }
   void note_worked(Nanos through) { waiting_.erase(waiting_.begin(), waiting_.upper_bound(through)); }
 
-  // Call it a few times a second, with how far the chain is decided and how far its logs are read. Time counts
-  // against the chain only while it is far behind and has more to do than it can. Says yes when a trial ends
-  // with no gain. A burst that is over may take longer than it lasted, so to halve the packets that wait is a
-  // gain too.
+  // Call it a few times a second, with how far the chain is decided and how far its logs are read. Time
+  // counts against the chain only while it is far behind and has more to do than it can. Says yes when a
+  // trial ends with no gain. A burst that is over may take longer than it lasted, so to halve the packets
+  // that wait is a gain too.
   bool hopeless(Nanos now, Nanos decided, bool overworked, Nanos read = kLongAgo) {
     const Nanos step = std::min(now - std::exchange(looked_at_, now), kLongestStep);
     if (decided > now - kFarBehind) wasted_ = 0;

@@ -575,8 +575,9 @@ class DirectedTrunkTest : public WatcherTest {
     int ways = 0;
     for (const Ways way : {kFrom, kTo}) {
       const size_t before = sink.got[0].size();
-      send(lab::build_frame({.connection = lab::make_connection(packet::kUdp, way == kFrom ? inside : "10.9.0.1",
-                                                                9, way == kTo ? inside : "10.9.0.1", 9)}));
+      send(lab::build_frame(
+          {.connection = lab::make_connection(packet::kUdp, way == kFrom ? inside : "10.9.0.1", 9,
+                                              way == kTo ? inside : "10.9.0.1", 9)}));
       drain();
       ways |= sink.got[0].size() > before ? way : 0;
     }
