@@ -72,3 +72,18 @@ The bench sizes its core by a trial, which the ring's growth may have made deare
 On five cores of a busy machine the lab's own jitter was up to 6 ms. The neighbours had 86, 2 and 0% there before N2922 was mended, and 63 and 94% after. A run at three times the load had 8%, nearly all for `timing_noise`.
 
 For the carrier, we rejected waiting until a tenant is shed, since the first cut would still take the others' MACs with it.
+
+## A usual rate
+
+Two faults were left: a cut went past the flood to a steady neighbour (H908), and a chain that takes most of a core was shed for its own shadow (H907). A developer (a model) tried these on the shedder's models.
+
+| Option | Outcome |
+|---|---|
+| Cut one tenant after another, and let only the busiest pay for the slack | The neighbour was spared beside one flooding chain, but not beside ten. With many equal tenants nobody would pay for the slack, so the backlog would stay. |
+| Spare a steady tenant beside any that has risen | Both passed. A reviewer (a model) saw that a flood which came slowly would then have a smaller tenant shed in its place. |
+| **Spare it only if the busiest has risen** | All three passed. A slow flood is cut as before. |
+| Let every chain lose more in a shadow | Not run. A flood that goes on would come back to a backlog that only a skip ends. |
+| **15 s, at up to 1.25 times its usual rate** | The chain at 60% of a core stays watched, and a lasting flood's backlog stays under 8 s. |
+| No limit at that rate | Tried for [N3202](bugs/N3202-full-ring-stalls-verifier.md), and did not help. |
+
+The usual rate is a mean over 2 s, taken only once the node has kept up with nothing shed for 5 s. Otherwise a flood would become usual in the turns that it is watched.

@@ -22,4 +22,8 @@ With rings of 1 MiB, `--rate 300000 --servers 2` on four cores gave the old veri
 
 By reading, a developer (a model) found one way for a verdict never to come. A shed chain's backlog waited for as long as others had work, and that wait did not count toward its skip. It now does. The runs were not repeated.
 
-**Test of what is open.** None. It is a gap in checking, with no fault known. To close it, run those commands on a starved machine and wait for the last verdict. They take 12 cores.
+Another developer (a model) ran the command with a lab that waits 200 s for the last verdicts, where it usually waits 20. Seeds 93007, 93009 and 93010 ran on five cores at a load of about 100, and offered 326, 171 and 275 thousand packets/s.
+Verdicts took up to 19.9, 18.1 and 19.5 s. On two cores the first two offered 40 and 49 thousand. In all five every packet had its verdict or record, and none was wrong.
+The checker counts a packet as unjudged only while its reader is told that it is behind, so the two old runs may just have ended too soon. But no new run had a verdict over 20 s late, so that is not shown.
+
+**Test.** None can show it on one machine. No fault is known, so there is nothing to expect: the lab starves before the verifiers are 20 s late, and how late they are turns on the machine's speed.

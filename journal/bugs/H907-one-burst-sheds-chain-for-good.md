@@ -1,4 +1,4 @@
-# H907: After one burst of a second, a chain that takes most of a core can be shed again and again, and its drops go untold.
+# H907: A chain that leaves its verifier little time to spare can be shed again and again after one burst, and its drops go untold.
 
 Status: open
 Class: CLEAN
@@ -29,4 +29,10 @@ The `VerifierShedding` tests fail on the old shedder. The others were not run wi
 
 **Reopened.** A developer (a model) ran the script five times at its full 300,000 packets/s, while other work filled the machine. The steady load took 43 to 61% of a core.
 Three runs told all 15 drops. The one at 61% was still being shed every 20 s, and told 11. One told none ([N2925](N2925-verdicts-stop-after-a-burst.md)).
-Such a chain loses more than the allowed 5 s in its shadow, on a model at least: `VerifierShedding.Open_H907_*`. A cheaper shadow was not tried.
+Such a chain loses more than the allowed 5 s in its shadow, on a model at least: `VerifierShedding.H907_SoItDoesIfItTakesMostOfACore`. A cheaper shadow was not tried.
+
+**A second fix.** A chain that is near the rate that it kept up with before may now lose 15 s there, also after a skip. That test failed before and passes. The one of a skip was not run without the fix. [The options](../who-pays-for-a-flood.md#a-usual-rate).
+Three runs at 300,000 packets/s, on five cores of a machine whose load was about 60, told 15, 15 and 10 drops.
+
+**Left.** In the run that told 10, the verifier got 0.6 of a core for a load that takes 0.43. A backlog costs more than that, so it never gained, and was shed 35 s later.
+With cores to spare it was current 12 s after the burst. `VerifierShedding.Open_H907_*` shows a chain that takes 93% of a core.

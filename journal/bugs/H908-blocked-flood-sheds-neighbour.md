@@ -1,4 +1,4 @@
-# H908: When one tenant's firewalls block a flood, a smaller tenant's busy chain can still be shed for up to 27 s, and its drops then go untold.
+# H908: A flood that grows slowly can get a neighbour shed that is over half as busy, and its drops then go untold.
 
 Status: open
 Class: CLEAN
@@ -27,4 +27,9 @@ The `VerifierShedding` tests fail on the old shedder. The others were not run wi
 **Left.** It was found with the neighbour's drops untold. They are mostly told now.
 
 Three later runs on a full machine gave b all 15 drops and no `tap_overflow` twice. In the third only the verifier said that it was overloaded, b read `tap_overflow` for 27 s, and **none of its drops was told**. Whether b alone had room then is not known.
-`Shedding.Open_H908_*` shows one way on a model: a cut that goes past the flooding tenant takes a neighbour that is over half as busy.
+`Shedding.H908_ABusyNeighbourThatThereWasRoomForIsNotShed` showed one way on a model: a cut that goes past the flooding tenant takes a neighbour that is over half as busy.
+
+**A second fix.** If the busiest tenant's load [has risen](../who-pays-for-a-flood.md#a-usual-rate), a tenant that sends no more than usual is spared, for 5 s. That test failed before and passes.
+The tester's script then told all 15 drops, with no `tap_overflow` for b, in two runs of two at a load of 80 to 95. It was found as a blocked flood that got a smaller tenant shed.
+
+**Still left.** A flood that takes many seconds to grow counts as usual, and the cut then goes on to the neighbour as before. `Shedding.Open_H908_*` shows that on a model. It has not been seen on the real programs.

@@ -13,6 +13,6 @@ To give way for good after one timeout would have brought N944 back.
 
 **Test.** `tests/bugs/clients/six_tabs_stall_each_minute.py`. It has to outlast that minute.
 It first asked that the page never be behind for 3 s, and failed on a busy machine. With two copies on one core, each read waited up to 1 s behind the others, so the page was rightly behind.
-It now asks that no window go 3 s without an answered read. There that gave 1.4 s, twice, and 5.5 s with the tabs' messages stubbed out.
+It now asks that no window go 3 s without an answered read, and that each be current at the end. There that gave 1.4 s, twice, and 5.5 s with the tabs' messages stubbed out.
 
 **Cost.** With six tabs or more, each opens a few streams a second. On a slow link they then read as behind at times.

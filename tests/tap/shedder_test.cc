@@ -128,6 +128,13 @@ TEST_F(Shedding, H908_NorIsItIfTheFloodHasManyChains) {
   EXPECT_THAT(ever_shed, testing::AllOf(testing::Not(IsEmpty()), testing::Each(testing::Gt(0))));
 }
 
+TEST_F(Shedding, Open_H908_NorIsItIfTheFloodGrowsSlowly) {
+  shedder = Shedder(0.5);
+  chains = {{"neighbour", 90'000}, {"flooder", 90'000}};
+  for (; chains[1].rate < 130'000; chains[1].rate += 1000) run(kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(ever_shed, testing::ElementsAre(1)), "");
+}
+
 TEST_F(Shedding, H908_ASteadyTenantIsShedIfThatIsNotEnough) {
   chains = {{"quiet", 600}, {"steady", 150'000}, {"flooder", 1000}};
   run(10 * kSecond);
@@ -286,6 +293,15 @@ TEST_F(VerifierShedding, H907_SoItDoesIfItTakesMostOfACore) {
   chains[0].unwatched = 0;
   run(60 * kSecond);
   EXPECT_EQ(chains[0].unwatched, 0);
+}
+
+TEST_F(VerifierShedding, Open_H907_SoItDoesIfItTakesNearlyAllOfACore) {
+  shadow_cost = 7;
+  chains = {{"a", 300'000, 3.1e-6}};
+  run(10 * kSecond);
+  chains[0].shadow_until = now + 3 * kSecond;
+  run(60 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(chains[0].unwatched, 0), "");
 }
 
 TEST_F(VerifierShedding, H907_SoItDoesAfterASkip) {

@@ -51,6 +51,9 @@ def body(cluster):
         in_each_window(NOTE_ANSWERS)
         time.sleep(65)
         answers = [sorted(each) for each in in_each_window("return [...answeredAt, performance.now()]")]
+        for window in windows:
+            browser.switch_to.window(window)
+            wait_for(lambda: "No packets" in (text := answer()) and "behind" not in text, 20, "a current answer")
     longest = max(later - earlier for each in answers for earlier, later in zip(each, each[1:])) / 1000
     return longest >= 3, f"a window went {longest:.1f} s with no answer to a read"
 
