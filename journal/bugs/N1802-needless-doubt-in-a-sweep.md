@@ -33,3 +33,7 @@ All nine were drawn before the faults had dice of their own, so `simulate --seed
 | 73100023783, 74200006013 | `identical_copies`, in the blocks after a tap's gap |
 | 73100027203 | A stray of `tap_blind`, 10 s after the last fault |
 | 73100032461 | `no_evidence`, in a block with an altered copy |
+
+**Read again,** by a developer (a model). Only 73100027203 and 74200006013 still play their stories.
+In the first, an exit restarted 17 s before a move, and its record had been given. The new owner's cursor seems to be from before that restart, since a quiet chain saves a checkpoint only every 20 s. `LostTime` then records a second gap, from the last verdict to the move.
+To leave that out, one must trust the last verdict's date, which a step of the wall clock may have moved. A checkpoint once such a gap has passed would do, and was not tried.

@@ -285,7 +285,7 @@ void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
   const bool unlisted = (shadow.holds && !has_no_twin) || (rules_.may_drop && exit.lo <= forgot_until_) ||
                         forgotten_.may_have(name, exit.lo);
   const bool was_expected = was_recalled && is_one_to_one() && expected_.take(name);
-  const bool is_copy = was_recalled && rules_.may_drop && recall_.find(name) > (was_expected ? 1 : 0);
+  const bool is_copy = was_recalled && recall_.find(name) > (was_expected || !rules_.may_drop ? 1 : 0);
   // A function that has let out a spoilt copy may still hold the packet itself.
   if (was_recalled && !(harmed && rules_.may_drop) && (!unlisted || (was_expected && is_all_named)))
     recall_.take(name);

@@ -57,7 +57,7 @@ recover::Span SettingsHistory::span_from(const Checkpoint& saved, const Mark& ma
     const auto last = std::adjacent_find(first, changes_.end(), changes_path);
     const auto end = last == changes_.end() ? last : last + 1;
     const uint32_t version = first->chain->version();
-    recover::Span span({first, end}, version <= saved.settings_version ? saved.place.instances_version : 0);
+    recover::Span span({first, end}, saved.place.instances_version);
     if (end == changes_.end() || (version > finished && (saved.fits(span) || version > begun))) return span;
     first = end;
   }

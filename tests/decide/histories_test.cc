@@ -390,6 +390,11 @@ TEST(Histories, N1403_CapsAccuseNobody) {
   for (const uint64_t seed : {41'011'954, 41'070'992}) Case(seed, true, tally, true).check();
 }
 
+TEST(Histories, N3280_NoCountBoundsTheCopiesThatAStreamStillHeld) {
+  Tally tally;
+  Case(51'101'152, true, tally, true).check();
+}
+
 TEST(Histories, Open_N2900_ANewKeyChangesNoAnswerWithLittleRoom) {
   Tally tally;
   EXPECT_NONFATAL_FAILURE(Case(51'000'823, false, tally, true).check(), "a new key");

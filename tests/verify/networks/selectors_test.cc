@@ -224,6 +224,29 @@ TEST(Taggers, N2981_OneThatIsStoppedAfterItLeftCostsNoRecord) {
   EXPECT_EQ(std::ranges::count_if(rig.verdicts(), &Verdict::open_ended), 0);
 }
 
+// A checkpoint needs the settings from before a new key for 36 s, and later changes push those out.
+TEST(Taggers, N3282_OneThatHasLeftIsNotToldAgainAfterManyChanges) {
+  NetworkRig rig(1, {{"tagger", 2}, {"fw"}, {"exit"}}, 200);
+  const auto change = [&](int times) {
+    for (int each = 0; each < times; ++each) {
+      rig.change([&](pb::Chain& chain) { chain.set_max_delay_us(2000 + each); });
+      rig.run_traffic(kSecond / 4);
+    }
+  };
+  rig.run_traffic(4 * kSecond);
+  rig.change_key();
+  change(8);
+  rig.run_traffic(4 * kSecond);
+  rig.steer(0, {0});
+  rig.run_traffic(kSecond);
+  rig.list(0, {0});
+  rig.run_traffic(18 * kSecond);
+  change(28);
+  rig.verifier().restart();
+  rig.run_traffic(10 * kSecond);
+  EXPECT_THAT(rig.finish().wrongs, testing::IsEmpty());
+}
+
 TEST(Taggers, H213_APausedOnesPacketsAreCountedOnce) {
   NetworkRig rig(1, {{"tagger", 2}, {"fw"}, {"exit"}});
   rig.run_traffic(5 * kSecond);
