@@ -35,4 +35,4 @@ Such a chain loses more than the allowed 5 s in its shadow, on a model at least:
 Three runs at 300,000 packets/s, on five cores of a machine whose load was about 60, told 15, 15 and 10 drops.
 
 **Left.** In the run that told 10, the verifier got 0.6 of a core for a load that takes 0.43. A backlog costs more than that, so it never gained, and was shed 35 s later.
-With cores to spare it was current 12 s after the burst. `VerifierShedding.Open_H907_*` shows a chain that takes 93% of a core.
+With cores to spare it was current 12 s after the burst. `VerifierShedding.Open_H907_*` shows that on a model.

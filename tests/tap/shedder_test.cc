@@ -241,8 +241,8 @@ class VerifierShedding : public testing::Test {
           chain.unwatched += Shedder::kLookEvery;
           chain.shadow_until = now + 3 * kSecond;
         } else {
-          chain.backlog.emplace_back(
-              now, chain.rate * kStep * chain.cost * (now < chain.shadow_until ? shadow_cost : 1));
+          const double dearness = now < chain.shadow_until ? shadow_cost : chain.backlog.empty() ? 1 : late_cost;
+          chain.backlog.emplace_back(now, chain.rate * kStep * chain.cost * dearness);
         }
         for (double left = kStep / static_cast<double>(chains.size()); left > 0 && !chain.backlog.empty();) {
           double& needed = chain.backlog.front().second;
@@ -265,6 +265,7 @@ class VerifierShedding : public testing::Test {
 
   std::vector<Chain> chains;
   double shadow_cost = 4;
+  double late_cost = 1;  // Of the packets that come while it has a backlog.
   Nanos now = 0;
   Shedder shedder{1};
 };
@@ -295,9 +296,10 @@ TEST_F(VerifierShedding, H907_SoItDoesIfItTakesMostOfACore) {
   EXPECT_EQ(chains[0].unwatched, 0);
 }
 
-TEST_F(VerifierShedding, Open_H907_SoItDoesIfItTakesNearlyAllOfACore) {
+TEST_F(VerifierShedding, Open_H907_SoItDoesIfItsBacklogIsDearToo) {
   shadow_cost = 7;
-  chains = {{"a", 300'000, 3.1e-6}};
+  late_cost = 1.6;
+  chains = {{"a", 300'000, 2.4e-6}};
   run(10 * kSecond);
   chains[0].shadow_until = now + 3 * kSecond;
   run(60 * kSecond);
