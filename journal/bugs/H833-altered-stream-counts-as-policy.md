@@ -22,3 +22,5 @@ We have repeated that: 11 to 23 `inject` of 400, by the segments' size, and 60 w
 We only read the cause. In files, each frame that has no tie puts 500 ms more of later packets inside the function, and is sought among them up to five times. That spends the budget.
 A larger budget would only move the limit. To end the search at a nearly equal packet could accuse an honest piece. We built neither.
 `tests/bugs/captures/altered_stream_untold.py --nat` is expected to fail.
+
+**Weighed again,** and not built. An index of each packet's 16-byte blocks would make the search for a piece cheap, but takes about 60 entries a packet in a live witness too. Putting fewer packets inside would pass the script, and only move the limit to faster streams.

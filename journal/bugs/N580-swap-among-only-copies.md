@@ -42,3 +42,5 @@ Also, a tester (a model) saw a drop of a capture's very first copy vouched for, 
 
 **Third fix, of that part.** If copies turn out early and no anchor has given the delay, the doubt now reaches back to the first copy. `OnlyCopies.N580_NorIsADropOfTheVeryFirst` fails without that. It has `--entry`; without one, earlier verdicts may already be out.
 We did not build the longer manifest. It would give one delay for each run, too few to average jitter out, so we expect that very dense streams would still be either doubted or vouched for.
+
+**Weighed again,** and not built. To doubt every stream of copies that come within two holds of each other would end the false clean. But N422's test asks that such a stream, 1 ms apart, be clean without `--entry`, and we found no rule that serves both.

@@ -207,7 +207,8 @@ std::optional<Piece> Recut::piece_at(const Stretch& frame, uint32_t done, Origin
   Piece piece{&original, from, from + size, whole.size,
               fragments ? packet::fragment_of(*frame.packet).id : 0};
   if (!unseen(piece)) return std::nullopt;
-  if (!fragments && frame.packet->connection.family == 4) {
+  // The id of a packet that was cut out of a joined frame is only a guess.
+  if (!fragments && frame.packet->connection.family == 4 && !whole.frame->origin) {
     const uint16_t steps = load_be16(&frame.packet->body[4]) - load_be16(&whole.packet->body[4]);
     const Original::Cover* cover = cover_of(original);
     const uint32_t segment = cover != nullptr ? cover->ranges[0].second - cover->ranges[0].first : frame.size;

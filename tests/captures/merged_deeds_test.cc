@@ -1,5 +1,7 @@
 // One deed is told once, at its own hop, whichever captures hold the segments merged.
 
+#include <gtest/gtest-spi.h>
+
 #include "lab/traffic/rewrite.h"
 #include "tests/captures/changes.h"
 
@@ -177,6 +179,36 @@ TEST_F(Recuts, N3322_ANormalizerMayCutSomeOfAPacketsFrames) {
   tag(bursts({{0, 3}, {3, 3}, {6, 1}}));
   expect_no_finding(apart({0, 1, 2, 3, 4, 5, 6}),
                     {{"box", bursts({{0, 1}, {1, 6}}), bursts({{0, 1}, {1, 5}, {6, 1}})}});
+}
+
+// Each burst's fourth segment is sent again.
+class ResentRecuts : public Recuts {
+ protected:
+  static Trace with_resent(Trace trace) {
+    for (Packet again : bursts({{3, 1}})) {
+      again.time += 20 * kMillisecond;
+      again.bytes = lab::with_ip_id(again.bytes, packet::load_be16(&again.bytes[kIp + 4]) + 4);
+      trace.push_back(again);
+    }
+    sort_by_time(trace);
+    return trace;
+  }
+};
+
+TEST_F(ResentRecuts, N3323_AResentSegmentIsNoPieceOfAJoinedFrame) {
+  verify_options_.allow = {"box=nat"};
+  const Trace sent = tag(with_resent(bursts({{0, 3}, {3, 3}, {6, 1}})));
+  expect_no_finding(translated_(with_resent(bursts({{0, 2}, {2, 2}, {4, 2}, {6, 1}}))),
+                    {{"box", sent, translated_(with_resent(bursts({{0, 7}})))}});
+}
+
+TEST_F(ResentRecuts, Open_N3324_NorIsItTakenForAPieceThatANormalizerCuts) {
+  verify_options_.allow = {"box=normalize", "nat=nat"};
+  const Trace sent = tag(with_resent(bursts({{0, 7}})));
+  const Trace joined = each(shifted)(sent);
+  const Trace cut = each(shifted)(with_resent(apart({0, 1, 2, 3, 4, 5, 6})));
+  const Verified verified = verify(translated_(joined), {{"box", sent, cut}, {"nat", joined, translated_(joined)}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(verified.findings(), testing::IsEmpty()), "modify at nat");
 }
 
 }  // namespace
