@@ -77,7 +77,7 @@ export function drawPath(chain, incidents, bound) {
 
   /** @type {(stops: ReturnType<typeof stopsOf>) => Child} */
   const parts = (stops) =>
-    stops.map(({name, title, role, instances, routed, select, new_fragment_ids}, i) => [
+    stops.map(({name, title, role, instances, routed, select, new_fragment_ids, new_dscp, new_padding}, i) => [
       i > 0 &&
         part(
           'link',
@@ -95,6 +95,8 @@ export function drawPath(chain, incidents, bound) {
             role,
             select && `only: ${select.join(', ')}`,
             new_fragment_ids && 'IPv6 fragments may get new ids',
+            new_dscp && 'links may change DSCP',
+            new_padding && 'links may change padding',
             routed && 'behind a router',
             instances && `instances: ${instances.join(', ')}`,
           ].map((fact) => fact && html('span', {class: 'muted'}, fact)),

@@ -41,6 +41,8 @@ interface Stage {
   select?: string[];
   mirror?: boolean;
   new_fragment_ids?: boolean;
+  new_dscp?: boolean;
+  new_padding?: boolean;
   directions?: ('forward' | 'back')[];
 }
 

@@ -1,4 +1,4 @@
-# U17: Honest networks read as tampering: a router's own ICMP error, a DSCP change on a link, a bridge that strips dirty padding, NAT64, and changes inside tunnels.
+# U17: Honest networks read as tampering: a router's own ICMP error, NAT64, and changes inside tunnels.
 
 Status: open
 Class: WRONG
@@ -9,7 +9,15 @@ Honest networks read as tampering: a router's own ICMP error, a DSCP change on a
 
 **How to see it.** no test; traceroute over a `routed` link
 
-Nothing was tried. Each case needs a setting that says what the link or function may do. A developer (a model) weighed letting `routed` cover DSCP, and did not build it:
+Each case needs a setting that says what the link or function may do. A developer (a model) weighed letting `routed` cover DSCP, and did not build it:
 every routed link could then demote a tenant's calls with no finding, which the manual says is caught.
 
-**Test of what is open.** `Excuses.Open_U17_*`, for DSCP and padding.
+**Mended in part.** A DSCP change on a link, and a bridge that strips dirty padding, were two more cases. A chain may now say `new_dscp` or `new_padding`, and its taps then leave that part out of each envelope. Without them both are still `modify`, so no tenant loses a check unasked, and tenants see both settings.
+A setting for each link would be narrower, but needs the routed link's machinery again. Taps cannot allow only the removal of padding, since each hashes what it sees by itself.
+
+**Cost.** With the setting, any link of that chain may do the same harm unseen.
+
+**Test.** `Excuses.U17_*`. Two of them replace the tests that were expected to fail, and check that the same deed is `modify` without its setting. They run real taps and a verifier in simulated time. We did not try the settings on a live cluster.
+
+**What is left.** Nothing was tried for it. A router's error is a packet that an untrusted link made, so it needs a check of its quote at the next tap. Until then the router can be made a function with `reject`. NAT64 and changes inside tunnels each need new rules for tying.
+`Excuses.Open_U17_*` is expected to fail, for the router's error.

@@ -204,6 +204,8 @@ Result<pb::Chain> resolve(const pb::ChainSpec& spec, const FindNode& find_node) 
   chain.set_no_link_talk(spec.has_link_talk() && !spec.link_talk());
   chain.set_egress_address(spec.egress_address());
   chain.set_new_fragment_ids(spec.new_fragment_ids());
+  chain.set_new_dscp(spec.new_dscp());
+  chain.set_new_padding(spec.new_padding());
   chain.set_exit_routed(spec.exit_routed());
   chain.set_staged(spec.staged());
   *chain.mutable_select() = spec.select();
@@ -268,6 +270,8 @@ pb::ChainSpec spec_of(const pb::Chain& chain) {
   }
   spec.set_exit_via(via_of(chain.exit()));
   spec.set_new_fragment_ids(chain.new_fragment_ids());
+  spec.set_new_dscp(chain.new_dscp());
+  spec.set_new_padding(chain.new_padding());
   spec.set_exit_routed(chain.exit_routed());
   spec.set_staged(chain.staged());
   *spec.mutable_queues() = chain.tagger().queues();
@@ -307,6 +311,8 @@ std::string describe_change(const pb::Chain& before, const pb::Chain& after) {
   };
   compare("vni", before.vni(), after.vni());
   compare("new_fragment_ids", before.new_fragment_ids(), after.new_fragment_ids());
+  compare("new_dscp", before.new_dscp(), after.new_dscp());
+  compare("new_padding", before.new_padding(), after.new_padding());
   compare("flows", policy_name(before.flows()), policy_name(after.flows()));
   compare("max_delay", format_duration(before.max_delay_us() * kMicrosecond),
           format_duration(after.max_delay_us() * kMicrosecond));

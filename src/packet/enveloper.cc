@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kUntaggedSize = kVxlanSize + 12;  // Up to the Ethernet type, which is in the digest.
 constexpr size_t kPaddedBody = 46;
+constexpr Envelope kDscpMask = 0xfc00;
 
 size_t size_from_body(Bytes datagram, const Parsed& packet) {
   return datagram.data() + datagram.size() - packet.body.data();
@@ -57,7 +58,7 @@ Bytes trailer_of(Bytes bytes, const Parsed& packet) {
   return trailer;
 }
 
-Enveloper::Enveloper(const Key& chain_key) : prf_(chain_key.derive("envelope cipher")) {
+Enveloper::Enveloper(const Key& chain_key, LinkChanges left_out) : prf_(chain_key.derive("envelope cipher")), left_out_(left_out) {
   known_.fill({.keyed = hash({}, {}, {})});
 }
 
@@ -66,14 +67,14 @@ Envelope Enveloper::envelope(Bytes datagram, const Parsed& packet, Health health
   const size_t link_end = packet.body.data() - datagram.data();
   const bool whole = link_end > kUntaggedSize;
   const uint64_t damage = health == Health::kSpoilt ? wrong_checksums(packet) : 0;
-  const Bytes trailer = trailer_of(datagram, packet);
+  const Bytes trailer = left_out_.padding && size_from_body(datagram, packet) <= kPaddedBody ? Bytes() : trailer_of(datagram, packet);
   Addresses addresses = whole ? load<Addresses>(&datagram[kVxlanSize]) : Addresses();
   if (routed && (packet.connection.family != 0 || has_service_header(packet))) [[unlikely]]
     hide_hosts(addresses);
   const Header header{
       load<uint64_t>(datagram.data()), load<uint64_t>(addresses.data()),
       load<uint32_t>(&addresses[8]) | uint64_t{static_cast<uint16_t>(trailer.size())} << 32 | damage << 48};
-  const Envelope clear = clear_part(datagram, packet);
+  const Envelope clear = clear_part(datagram, packet) & ~(left_out_.dscp ? kDscpMask : 0);
   const size_t tags_size = link_end > kUntaggedSize + 2 ? link_end - kUntaggedSize - 2 : 0;
   if (tags_size != 0 || !trailer.empty()) [[unlikely]]
     return hash(header, tags_size != 0 ? datagram.subspan(kUntaggedSize, tags_size) : Bytes(), trailer) |

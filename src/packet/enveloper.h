@@ -13,6 +13,12 @@ namespace cw::packet {
 // from the end of `bytes`.
 Bytes trailer_of(Bytes bytes, const Parsed& packet);
 
+// What a chain's links may change, and its envelopes therefore leave out.
+struct LinkChanges {
+  bool dscp = false;
+  bool padding = false;
+};
+
 // Gives the envelopes of one chain's VXLAN datagrams. For one thread, since it remembers the latest headers.
 //
 // The keyed bits are a pseudorandom function of what the digest leaves out and a receiver may reject: the
@@ -20,7 +26,7 @@ Bytes trailer_of(Bytes bytes, const Parsed& packet);
 // right.
 class Enveloper {
  public:
-  explicit Enveloper(const Key& chain_key);
+  explicit Enveloper(const Key& chain_key, LinkChanges left_out = {});
 
   // `packet` was parsed from the frame in `datagram`, and has this `health`. At the ends of a `routed` link,
   // the Ethernet addresses of an IP packet count only if they are a group's, or the sender's is nobody's.
@@ -39,6 +45,7 @@ class Enveloper {
 
   std::array<Known, 2> known_;  // Two directions, or a function's two sides, take turns.
   Prf prf_;
+  LinkChanges left_out_;
 };
 
 }  // namespace cw::packet

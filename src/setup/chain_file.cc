@@ -90,6 +90,8 @@ pb::ChainSpec read_chain(io::TomlReader& table) {
   chain.set_exit(read_node(table, "exit", chain.exits()));
   chain.set_staged(table.flag("staged").value_or(false));
   chain.set_new_fragment_ids(table.flag("new_fragment_ids").value_or(false));
+  chain.set_new_dscp(table.flag("new_dscp").value_or(false));
+  chain.set_new_padding(table.flag("new_padding").value_or(false));
   chain.set_exit_routed(table.flag("exit_routed").value_or(false));
   chain.set_exit_via(table.text("exit_via").value_or(""));
   for (std::string& name : table.texts("queues")) chain.add_queues(std::move(name));
@@ -149,6 +151,8 @@ void write_chain(std::string& out, const pb::ChainSpec& chain) {
   write_instances(out, "exits", chain.exits());
   if (chain.exit_routed()) out += "exit_routed = true\n";
   if (chain.new_fragment_ids()) out += "new_fragment_ids = true\n";
+  if (chain.new_dscp()) out += "new_dscp = true\n";
+  if (chain.new_padding()) out += "new_padding = true\n";
   write_text(out, "exit_via", chain.exit_via());
   write_text(out, "egress", chain.egress_address());
   write_texts(out, "select", chain.select());

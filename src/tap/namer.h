@@ -6,15 +6,20 @@
 #include "packet/field_code.h"
 #include "packet/segmenter.h"
 #include "packet/vxlan.h"
+#include "chain.pb.h"
 
 namespace cw::tap {
+
+inline packet::LinkChanges link_changes_of(const pb::Chain& settings) {
+  return {settings.new_dscp(), settings.new_padding()};
+}
 
 // Gives packets their digests, tags and envelopes under one key.
 struct Namer {
   // `rewritten`: some function of the chain may rewrite the fields of a packet::FieldCode.
-  Namer(const Key& key, bool rewritten)
+  Namer(const Key& key, bool rewritten, packet::LinkChanges link_changes)
       : field_code(rewritten ? std::make_unique<packet::FieldCode>(key) : nullptr),
-        enveloper(key),
+        enveloper(key, link_changes),
         digester(key) {}
 
   packet::Parsed begin(Bytes datagram, packet::Digested& result) const {

@@ -149,7 +149,7 @@ Tap::Chain& Tap::begin_version(const pb::Chain& settings, const Key& key, const 
   Chain& chain = *(chains_[settings.id()] = begin(own, key, place, loggable(now)));
   if (const Result<Key> former = Key::from_bytes(settings.former_key())) {
     chain.former_namer =
-        std::make_unique<Namer>(*former, rewrites_fields(settings) != settings.former_naming_differs());
+        std::make_unique<Namer>(*former, rewrites_fields(settings) != settings.former_naming_differs(), link_changes_of(settings));
     chain.overlap_until = overlap_until;
   }
   chain.wiring = std::move(wiring);

@@ -169,7 +169,7 @@ class Tap {
           link_talk(settings),
           steering(Steering::of(settings)),
           tenant(std::hash<std::string>()(settings.tenant())),
-          namer(key, rewrites_fields(settings)),
+          namer(key, rewrites_fields(settings), link_changes_of(settings)),
           key(key) {}
     virtual ~Chain() = default;
 

@@ -22,6 +22,8 @@ Json stage_json(const pb::Chain& chain, int stage) {
   for (const std::string& selector : stage == 0 ? chain.select() : chain.functions(stage - 1).select())
     json["select"].push_back(selector);
   if (stage == 0 && chain.new_fragment_ids()) json["new_fragment_ids"] = true;
+  if (stage == 0 && chain.new_dscp()) json["new_dscp"] = true;
+  if (stage == 0 && chain.new_padding()) json["new_padding"] = true;
   if (stage > 0 && chain.functions(stage - 1).mirror()) json["mirror"] = true;
   return json;
 }

@@ -127,31 +127,73 @@ TEST(Excuses, N2305_AMirrorSpendsNoneOfAQueuesCount) {
   EXPECT_EQ(unexplained, 2 + 2);
 }
 
-TEST(Excuses, Open_U17_ARoutedLinkMaySetAnotherDscp) {
-  PlayedChain chain(1, {}, [](pb::Chain& settings) { settings.mutable_functions(0)->set_routed(true); });
-  chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
-    if (hop == 0) chain.deliver(hop, marked(datagram, 0x28));
+// The findings if the first link makes `arrives` of `sent`.
+PlayedChain::Counts findings_of(const std::function<void(pb::Chain&)>& allow, const PlayedChain::Datagram& sent,
+                                const PlayedChain::Datagram& arrives) {
+  PlayedChain chain(1, {}, allow);
+  chain.play = [&](size_t hop, const PlayedChain::Datagram&) {
+    if (hop == 0) chain.deliver(hop, arrives);
     return hop == 0;
   };
-  chain.send(PlayedChain::packet(1));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chain.findings(), testing::IsEmpty()), "modify");
+  chain.send(sent);
+  return chain.findings();
 }
 
-TEST(Excuses, Open_U17_ABridgeMayStripDirtyPadding) {
-  PlayedChain chain;
+auto is_one_change() { return testing::ElementsAre(testing::Pair("modify tagger>firewall", 1)); }
+
+TEST(Excuses, U17_ALinkMayBeAllowedToSetAnotherDscp) {
+  const auto dscp = [](pb::Chain& settings) { settings.set_new_dscp(true); };
+  const auto other = [](pb::Chain& settings) {
+    settings.mutable_functions(0)->set_routed(true);
+    settings.set_new_padding(true);
+  };
+  const PlayedChain::Datagram sent = PlayedChain::packet(1);
+  EXPECT_THAT(findings_of(dscp, sent, marked(sent, 0x28)), testing::IsEmpty());
+  EXPECT_THAT(findings_of(other, sent, marked(sent, 0x28)), is_one_change());
+  EXPECT_THAT(findings_of(dscp, marked(sent, 3), marked(sent, 0x28)), is_one_change()) << "It clears a CE mark.";
+}
+
+TEST(Excuses, U17_AlsoWhileItsKeyChanges) {
+  PlayedChain chain(1, {}, [](pb::Chain& settings) { settings.set_new_dscp(true); });
+  chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
+    if (hop == 2) chain.deliver(hop, marked(datagram, 0x28));
+    return hop == 2;
+  };
+  Random random(1);
+  chain.world.after(kSecond, [&] { chain.rotate_key(random); });
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, 2 * kMillisecond, 4 * kSecond);
+  EXPECT_THAT(chain.findings(), testing::IsEmpty());
+}
+
+TEST(Excuses, U17_ABridgeMayBeAllowedToStripDirtyPadding) {
   const Frame frame =
       build_frame({.connection = make_connection(packet::kTcp, "10.0.0.1", 9, "10.0.0.2", 80)});
-  PlayedChain::Datagram bare(packet::kVxlanSize + kIpAt + 40);
-  packet::write_vxlan(bare.data(), 1);
-  std::copy_n(frame.begin(), kIpAt + 40, bare.begin() + packet::kVxlanSize);
-  PlayedChain::Datagram padded = bare;
-  padded.resize(packet::kVxlanSize + 60, 1);
-  chain.play = [&](size_t hop, const PlayedChain::Datagram&) {
-    chain.deliver(hop, bare);
-    return true;
+  const auto filled_to = [&](size_t size) {
+    PlayedChain::Datagram datagram(packet::kVxlanSize + size, 1);
+    packet::write_vxlan(datagram.data(), 1);
+    std::copy_n(frame.begin(), kIpAt + 40, datagram.begin() + packet::kVxlanSize);
+    return datagram;
   };
-  chain.send(padded);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chain.findings(), testing::IsEmpty()), "modify");
+  const auto padding = [](pb::Chain& settings) { settings.set_new_padding(true); };
+  const auto other = [](pb::Chain& settings) { settings.set_new_dscp(true); };
+  EXPECT_THAT(findings_of(padding, filled_to(60), filled_to(kIpAt + 40)), testing::IsEmpty());
+  EXPECT_THAT(findings_of(other, filled_to(60), filled_to(kIpAt + 40)), is_one_change());
+  EXPECT_THAT(findings_of(padding, filled_to(60), filled_to(61)), is_one_change());
+}
+
+TEST(Excuses, Open_U17_ARouterOnALinkMayAnswerAPacketWhoseTtlRunsOut) {
+  const PlayedChain::Datagram packet = PlayedChain::packet(1);
+  const auto in_datagram = [&](const Frame& frame) {
+    PlayedChain::Datagram datagram(packet.begin(), packet.begin() + packet::kVxlanSize);
+    datagram.insert(datagram.end(), frame.begin(), frame.end());
+    return datagram;
+  };
+  const Frame probe = rewritten({packet.begin() + packet::kVxlanSize, packet.end()}, [](Frame& bytes) { bytes[kIpAt + 8] = 1; });
+  const auto routed = [](pb::Chain& settings) { settings.mutable_functions(0)->set_routed(true); };
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_THAT(findings_of(routed, in_datagram(probe), in_datagram(icmp_error(probe, "203.0.113.5"))),
+                  testing::Not(testing::Contains(testing::Key("inject tagger>firewall")))),
+      "inject");
 }
 
 TEST(Excuses, U8_AWitnessesCountIsSpentOnceInAllItsLegs) {
