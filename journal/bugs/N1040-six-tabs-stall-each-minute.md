@@ -16,3 +16,5 @@ It first asked that the page never be behind for 3 s, and failed on a busy machi
 It now asks that no window go 3 s without an answered read, and that each be current at the end. There that gave 1.4 s, twice, and 5.5 s with the tabs' messages stubbed out.
 
 **Cost.** With six tabs or more, each opens a few streams a second. On a slow link they then read as behind at times.
+
+**Review of the tests,** by a second model. The old one was wrong to blame a page that was truly behind. The new one keeps the 3 s and the minute, looks at all six windows, and fails without the fix. We refused its first form, which never looked at the page.

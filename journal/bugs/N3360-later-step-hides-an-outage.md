@@ -13,3 +13,5 @@ A search of its date gives the verdict. The ledger's clock then steps 15 s forwa
 **Test.** `tests/bugs/clients/later_step_hides_an_outage.py`.
 
 **Fix.** The corrected dates only widen what the search gave without them. The same script is now marked as fixed.
+
+The tester ran it ten times with the fix, on two busy cores, and all passed.

@@ -13,3 +13,5 @@ Class: LATE
 **Test.** None, since no test may check speed.
 
 **Fix.** A spare is compared only with the nodes of its own machine, by their ports. The whole is checked once, as before. We did not time it again.
+
+The tester ran the same settings again: 0.28 s (1 run).
