@@ -14,6 +14,7 @@ up as hopeless.
 **Fix.** A developer (a model) tried never giving a chain up. Seeds 1 and 3 then failed with `no_recovery`: the flooded chain was still behind, or had no new verdict, at the end. So the skip is needed
 while such packets cost so much, and that was not kept. What is left is to count them by the run ([gaps-and-progress.md](../gaps-and-progress.md)), which is work on speed.
 The bug costs coverage and gives no wrong answer: the backlog gets its record.
+[N3202](N3202-full-ring-stalls-verifier.md) has two more attempts.
 
 **Test.** `HeavyChain.Open_K58_K63_LosesOnlyWhatItsTapsLost`, expected to fail. The simulator does not count CPU, so the test
 gives each step a fixed long time; it shows the outcome, not the cause.

@@ -18,7 +18,7 @@ tenant's flood does not delay another's verdicts". It stands. On `beb3ba9` and t
 against 1.81 s before the flood, and they were behind for all 10 s of it.
 
 **A later attempt.** A flooding tenant's chain could carry the others' MACs, which were then late or lost with it. It is no longer elected if another tenant's chain can carry (`Election.K85_*`, which failed before).
-The command above was not run again. [N2924](N2924-overload-costs-neighbours-coverage.md) has the bench's figures.
+In two later runs of the command above, on five cores of a machine whose load was about 55, the neighbours' slowest verdicts took 2.2 and 2.45 s, against 1.8 s before the flood. [N2924](N2924-overload-costs-neighbours-coverage.md) has the bench's figures.
 
 **Test.** `Shedding.Open_K85_N2924_*` shows on a model that a flood's backlog makes others late before anything is shed.
 

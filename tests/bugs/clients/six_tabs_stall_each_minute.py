@@ -1,7 +1,7 @@
 """Six windows show a chain of a healthy cluster. Once they have loaded, none may lose its reads again.
 
 After a minute the streams take all six connections back. Control: five windows. Needs Chromium and selenium.
-It goes by the answers that each window gets. One that is short of CPU gets them late, and rightly says that it is behind.
+It goes by the answers that each window gets. One that is short of CPU gets them late, and is rightly behind.
 """
 # Fixed: N1040
 # Needs: cores
