@@ -43,7 +43,7 @@ class Logs {
       for (const Gap& gap : gaps_) {
         if (gap.from > core.now()) core.add(gap);
       }
-      for (uint8_t point = 0; point <= chain_.size(); ++point) {
+      for (uint8_t point = 0; point <= static_cast<uint8_t>(chain_.size()); ++point) {
         for (Sighting each : logs_[point] | std::views::values | std::views::drop(core.added({point}))) {
           if (through == kForever) rename(each);
           if (through == kForever && each.was != 0) each.was = test::mix(each.was);
