@@ -20,7 +20,7 @@ And a tap that answers but has lost its log was waited for too, which `NetworkFa
 
 **Cost.** A chain with such a backlog and a dead instance catches up 30 s later, unless the instance is taken away.
 
-**What is left.** A shorter backlog, or a longer cut. Until it answers, a tap that is cut off looks like a dead one, and to wait for ever would let one dead instance stop a chain's verdicts. The time is told as `tap_blind`.
+**What is left.** A shorter backlog, a longer cut, or a change of path meanwhile ([N3403](N3403-spared-instance-prolongs-new-paths-gap.md)). Until it answers, a tap that is cut off looks like a dead one, and to wait for ever would let one dead instance stop a chain's verdicts. The time is told as `tap_blind`.
 
 **Test.** `Instances.N3065_*`, and `Instances.Open_N3065_*` for what is left. We saw the first fail without the fix.
 

@@ -76,6 +76,8 @@ bool ChainFeeds::find_silent(Nanos now, Nanos waiting_since) {
       all_answer(now) && std::ranges::none_of(points_, has_just_recovered) ? kMissed : kOneTapSilent / 2;
   if (std::ranges::all_of(points_, [](const Point& each) { return each.missed_since == kForever; }))
     spares_until_ = kForever;
+  // The next path's gap lasts until each instance has begun its log or is given up, so no wait is worth that.
+  if (ending_since_ < kForever) spares_until_ = kLongAgo;
   for (Point& point : points_) {
     const bool is_missed = std::ranges::any_of(points_, [&](const Point& sibling) {
       return sibling.source.point == point.source.point && sibling.missed_since == kForever &&

@@ -220,6 +220,24 @@ TEST_F(Instances, OneThatDiesWithItsVerifierIsNotWaitedFor) {
   }
 }
 
+TEST_F(Instances, N3403_NorIsOneOnceThePathHasChanged) {
+  rig.emplace(1, std::vector<NetworkRig::Stage>{{"tagger"}, {"fw", 2}, {"ids"}, {"exit"}}, 200);
+  run(5);
+  rig->world().network().isolate(rig->tap(kIds, 0).address());
+  run(14);
+  rig->tap(kFirewall, 0).power_off();
+  run(3);
+  rig->change([](pb::Chain& chain) { chain.set_exit_routed(true); });
+  run(2);
+  rig->world().network().heal();
+  rig->steer(kFirewall, {0});
+  run(20);
+  EXPECT_LT(rig->lag(), 5 * kSecond);
+  rig->tamper({Kind::kModify, kIds});
+  run(4);
+  EXPECT_EQ(rig->finish().findings.size(), 1);
+}
+
 TEST_F(Instances, Open_N3065_NorDoesALongOne) {
   const size_t told = drops_told(true, 45 * kSecond);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(told, 5), "told");
