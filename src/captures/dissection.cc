@@ -198,7 +198,8 @@ void Dissected::mend_length(packet::Layers& layers, Link link) {
 }
 
 Bytes Dissected::frame_of(const Parsed& layer) const {
-  const bool is_inside = layer.link_source != nullptr && layer.link_source - bytes.data() > ptrdiff_t{packet::kIpv4Size};
+  const bool is_inside =
+      layer.link_source != nullptr && layer.link_source - bytes.data() > ptrdiff_t{packet::kIpv4Size};
   return Bytes(bytes).subspan(is_inside ? layer.link_source - packet::kLinkAddressSize - bytes.data() : 0);
 }
 

@@ -35,7 +35,8 @@ struct Dissected {
   // The digest of the innermost packet's first `size` bytes.
   Digest digest_of_first(size_t size, const packet::Digester& digester) const;
 
-  // The bytes from the start of that layer's frame on: the one inside a tunnel or mirror, or else the captured.
+  // The bytes from the start of that layer's frame on: the one inside a tunnel or mirror, or else the
+  // captured.
   Bytes frame_of(const packet::Parsed& layer) const;
 
   // So many bytes of a merged frame's TCP or UDP payload, as the packet that an offload would cut from it.
@@ -65,7 +66,8 @@ struct Dissected {
 
   uint32_t labels = 0;  // See hash_labels().
 
-  // Of all that follows the outermost packet, and the one in its mirror, but for zero padding and a check sequence.
+  // Of all that follows the outermost packet, and the one in its mirror, but for zero padding and a check
+  // sequence.
   uint32_t trailer_size = 0;
   uint64_t trailer = 0;  // A hash.
 

@@ -46,7 +46,8 @@ uint32_t hash_labels(std::span<const Parsed> layers, bool begins_with_ethernet) 
       for (const uint16_t id : layer.connection.vlans)
         hash = id == 0 ? hash : hash_more(hash, uint32_t{packet::kEtherVlan} << 16 | id);
     }
-    if (nth + 1 < layers.size()) hash = hash_header(hash, layer, {layer.body.data(), layers[nth + 1].body.data()});
+    if (nth + 1 < layers.size())
+      hash = hash_header(hash, layer, {layer.body.data(), layers[nth + 1].body.data()});
   }
   return hash;
 }

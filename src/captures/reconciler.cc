@@ -286,8 +286,8 @@ Original* Reconciler::find_same(const Dissected& frame, bool uncut) const {
   bool any_vlan = true;
   const auto fits = [&](const Original* original) {
     return (any_vlan || original->packet.inner.connection.vlans == frame.inner.connection.vlans) &&
-           original->awaited_at(place_.point) && !(uncut && original->is_cut_before(place_.point)) && same_packet(frame, original->packet) &&
-           fit(frame, *original, true) != Likeness::kChanged;
+           original->awaited_at(place_.point) && !(uncut && original->is_cut_before(place_.point)) &&
+           same_packet(frame, original->packet) && fit(frame, *original, true) != Likeness::kChanged;
   };
   const auto from = [&](Nanos time) { return std::ranges::lower_bound(like, time, {}, &Original::time); };
   const auto first_that_fits = [&](auto begin, auto end) -> Original* {

@@ -94,7 +94,9 @@ Reconciler::Match Reconciler::match(const Dissected& frame) {
   if (whole->is_cut_before(place_.point)) {
     if (Original* piece = find_same(frame, true)) return {piece};
     std::vector<Piece> pieces = pieces_of(frame);
-    const auto is_uncut = [&](const Piece& piece) { return !piece.is_strange() && !piece.original->is_cut_before(place_.point); };
+    const auto is_uncut = [&](const Piece& piece) {
+      return !piece.is_strange() && !piece.original->is_cut_before(place_.point);
+    };
     if (!pieces.empty() && std::ranges::all_of(pieces, is_uncut)) return {nullptr, std::move(pieces)};
   }
   const Whereabouts where = whereabouts_of(frame);
@@ -158,7 +160,8 @@ void Reconciler::take_pieces(Dissected frame, const std::vector<Piece>& pieces) 
 void Reconciler::settle_begun() {
   for (; !begun_.empty(); begun_.pop_front()) {
     const Begun& begun = begun_.front();
-    const bool awaited = begun.held != nullptr ? !is_gone(*begun.original) : begun.original->awaited_at(place_.point);
+    const bool awaited =
+        begun.held != nullptr ? !is_gone(*begun.original) : begun.original->awaited_at(place_.point);
     if (awaited && !ended_ && ready_.size() < kMaxWaitingBehind &&
         reached_ <= begun.original->time + kOvertakenLimit)
       return;
@@ -180,7 +183,8 @@ void Reconciler::await_rest(const packet::Interior::Tie& tie, const Dissected& f
     };
     if (given->parts.empty()) await(*given);
     for (const Original::Part& part : given->parts) await(*part.of);
-    begun_.back().accuses_next = tie.entered.empty() && tie.unfinished.size() == 1 && !may_be_several(*given) && !merges;
+    begun_.back().accuses_next =
+        tie.entered.empty() && tie.unfinished.size() == 1 && !may_be_several(*given) && !merges;
   }
 }
 
@@ -192,15 +196,17 @@ std::optional<CapturedPacket> Reconciler::settle_tied(const Begun& begun) {
     piece.tie = packet::TieKind::kUnknown;
     piece.unfinished.clear();
   }
-  CapturedPacket doubt{.digested = begun.held->packet.identity, .clock = begun.clock, .doubtful = true, .only_doubt = true};
+  CapturedPacket doubt{
+      .digested = begun.held->packet.identity, .clock = begun.clock, .doubtful = true, .only_doubt = true};
   doubt.part_of = std::exchange(doubt.digested.digest, other_than(doubt.digested.digest, 0));
   return doubt;
 }
 
 // Whether the function may have been given its bytes in several frames, however short it is.
 bool Reconciler::may_be_several(const Original& given) const {
-  return looks_merged(given.packet) || (given.packet.inner.connection.proto == packet::kTcp &&
-                                        (reference_.merges_segments || !given.of_reference || !given.merged.empty()));
+  return looks_merged(given.packet) ||
+         (given.packet.inner.connection.proto == packet::kTcp &&
+          (reference_.merges_segments || !given.of_reference || !given.merged.empty()));
 }
 
 bool Reconciler::may_have_missed(const Begun& begun) const {

@@ -251,7 +251,8 @@ std::vector<Piece> Recut::tile(const Stretch& frame, const Whereabouts& where) c
     const auto rank = [&](const Piece& piece) {
       const auto [place, order] = where.rank_of(piece.original->time);
       const bool waits = place != Whereabouts::Place::kOnTime && cover_of(*piece.original) == nullptr;
-      return std::tuple(piece.altered, piece.original->is_cut_before(point_), piece.id_misfit, place, waits, order);
+      return std::tuple(piece.altered, piece.original->is_cut_before(point_), piece.id_misfit, place, waits,
+                        order);
     };
     std::optional<Piece> best;
     const uint32_t position = frame.start + done;

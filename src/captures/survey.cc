@@ -260,7 +260,8 @@ bool Survey::may_hold_parts_of(const Survey& merged, bool lacks_some) const {
 
 bool Survey::may_hide_recutting_of(const Survey& other) const {
   const auto has_more = [](const Counts& ours, const Counts& theirs) {
-    return std::ranges::any_of(ours, [&](const auto& each) { return each.second > value_of(theirs, each.first); });
+    return std::ranges::any_of(ours,
+                               [&](const auto& each) { return each.second > value_of(theirs, each.first); });
   };
   return std::ranges::any_of(headless_, [&](uint8_t proto) {
     const auto theirs = other.sizes_.find(proto);

@@ -36,8 +36,8 @@ constexpr std::string_view kMarks = "marks";
 constexpr std::string_view kTags = "tags";
 constexpr std::string_view kTrailers = "trailers";
 
-// As on a live chain's routed link, a few routers and their addresses need no more saying. They may also take off
-// what follows the packet.
+// As on a live chain's routed link, a few routers and their addresses need no more saying. They may also take
+// off what follows the packet.
 std::string_view needed_for(size_t field, const Uncovered& before, const Uncovered& after) {
   if (field <= kTunnelTtl) {
     const auto [low, high] = std::minmax(*before.values[field], *after.values[field]);
@@ -151,7 +151,8 @@ Status Declared::add_change(std::string_view name) {
     changes.insert(known);
     return {};
   }
-  return fail(Code::kInvalid, "--link-changes '{}' is not {}, {}, {} or {}", name, kMarks, kTags, kTrailers, kLongRoutes);
+  return fail(Code::kInvalid, "--link-changes '{}' is not {}, {}, {} or {}", name, kMarks, kTags, kTrailers,
+              kLongRoutes);
 }
 
 // A TTL is lowered by some number, which the other direction shows as a rise. A mark or a VLAN becomes some
@@ -208,8 +209,8 @@ void LinkHabits::note(size_t link, Tag tag, const Uncovered& before, const Uncov
     } else if (field == kReceiver) {
       note_field(field, from, to, before.receiver, before.receiver == after.receiver ? 0 : after.receiver);
     } else if (field == kHeaders) {
-      // The labels may be inside a tunnel, or all that frames of other lengths can be compared by. A switch may take a frame's priority from
-      // its DSCP.
+      // The labels may be inside a tunnel, or all that frames of other lengths can be compared by. A switch
+      // may take a frame's priority from its DSCP.
       const bool relabels = before.labels != after.labels;
       const bool by_labels = relabels && (!from || !to || from == to);
       note_field(field, by_labels ? before.labels : from, by_labels ? after.labels : to,
@@ -225,8 +226,10 @@ void LinkHabits::note(size_t link, Tag tag, const Uncovered& before, const Uncov
   }
   const auto [from, to] = likeliest_rests(before, after);
   note_field(kPadding, from.padding, to.padding, 0, 0);
-  const bool gains_zeros = has_new_ending && from.trailer == to.trailer && to.trailer_size > from.trailer_size;
-  note_field(kTrailer, from.trailer, gains_zeros ? after.ending : to.trailer, from.trailer_size, to.trailer_size);
+  const bool gains_zeros =
+      has_new_ending && from.trailer == to.trailer && to.trailer_size > from.trailer_size;
+  note_field(kTrailer, from.trailer, gains_zeros ? after.ending : to.trailer, from.trailer_size,
+             to.trailer_size);
 }
 
 void LinkHabits::learn(LinkHabits whole) {

@@ -174,8 +174,11 @@ void add_add(CLI::App& command) {
   command.add_flag_callback(
       "--new-fragment-ids", [&spec] { spec.set_new_fragment_ids(true); },
       "Any hop may give IPv6 fragments another id");
-  command.add_flag_callback("--new-dscp", [&spec] { spec.set_new_dscp(true); }, "Any link may set another DSCP");
-  command.add_flag_callback("--new-padding", [&spec] { spec.set_new_padding(true); }, "Any link may change a short frame's padding");
+  command.add_flag_callback(
+      "--new-dscp", [&spec] { spec.set_new_dscp(true); }, "Any link may set another DSCP");
+  command.add_flag_callback(
+      "--new-padding", [&spec] { spec.set_new_padding(true); },
+      "Any link may change a short frame's padding");
   add_list_option(command, "--select", spec.mutable_select(),
                   "Only these packets are the chain's, as \"vlan 7\"");
   command.add_option("--flows", flags->flows, "auto (the default), connection or chain");

@@ -58,7 +58,8 @@ Bytes trailer_of(Bytes bytes, const Parsed& packet) {
   return trailer;
 }
 
-Enveloper::Enveloper(const Key& chain_key, LinkChanges left_out) : prf_(chain_key.derive("envelope cipher")), left_out_(left_out) {
+Enveloper::Enveloper(const Key& chain_key, LinkChanges left_out)
+    : prf_(chain_key.derive("envelope cipher")), left_out_(left_out) {
   known_.fill({.keyed = hash({}, {}, {})});
 }
 
@@ -67,7 +68,9 @@ Envelope Enveloper::envelope(Bytes datagram, const Parsed& packet, Health health
   const size_t link_end = packet.body.data() - datagram.data();
   const bool whole = link_end > kUntaggedSize;
   const uint64_t damage = health == Health::kSpoilt ? wrong_checksums(packet) : 0;
-  const Bytes trailer = left_out_.padding && size_from_body(datagram, packet) <= kPaddedBody ? Bytes() : trailer_of(datagram, packet);
+  const Bytes trailer = left_out_.padding && size_from_body(datagram, packet) <= kPaddedBody
+                            ? Bytes()
+                            : trailer_of(datagram, packet);
   Addresses addresses = whole ? load<Addresses>(&datagram[kVxlanSize]) : Addresses();
   if (routed && (packet.connection.family != 0 || has_service_header(packet))) [[unlikely]]
     hide_hosts(addresses);

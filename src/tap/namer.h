@@ -2,11 +2,11 @@
 
 #include <memory>
 
+#include "chain.pb.h"
 #include "packet/enveloper.h"
 #include "packet/field_code.h"
 #include "packet/segmenter.h"
 #include "packet/vxlan.h"
-#include "chain.pb.h"
 
 namespace cw::tap {
 

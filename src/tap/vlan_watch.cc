@@ -19,11 +19,13 @@ void VlanWatch::enter(Bytes frame, Digest digest, Nanos time) {
 
 bool VlanWatch::admit(Bytes frame, Tag connection, bool may_retag, Digest entered, bool is_piece,
                       Nanos time) {
-  const KeptVlans::Leaving left{KeptVlans::Place::of(frame, packet::parse(frame)), connection, may_retag, time};
+  const KeptVlans::Leaving left{KeptVlans::Place::of(frame, packet::parse(frame)), connection, may_retag,
+                                time};
   Entries* known = inside_.find(entered);
   const std::span<Entry> entries = known != nullptr ? *known : std::span<Entry>();
-  const bool gains_early = time < learns_until_ && left.place.vlans != 0 &&
-                           std::ranges::all_of(entries, [](const Entry& entry) { return entry.place.vlans == 0; });
+  const bool gains_early =
+      time < learns_until_ && left.place.vlans != 0 &&
+      std::ranges::all_of(entries, [](const Entry& entry) { return entry.place.vlans == 0; });
   if (entries.empty()) return !gains_early;
 
   // A broadcast may be the same on every VLAN of a trunk. It is the oldest copy that fits best.
@@ -34,7 +36,8 @@ bool VlanWatch::admit(Bytes frame, Tag connection, bool may_retag, Digest entere
   const bool is_sure = std::ranges::count(entries, place, &Entry::place) == std::ssize(entries);
   if (!is_piece) --taken.inside;
   if (std::ranges::none_of(entries, &Entry::inside)) inside_.erase(entered);
-  return !gains_early && (is_sure ? kept_.admit(place, left) : kept_.fit(place, left) != KeptVlans::Fit::kBreaks);
+  return !gains_early &&
+         (is_sure ? kept_.admit(place, left) : kept_.fit(place, left) != KeptVlans::Fit::kBreaks);
 }
 
 }  // namespace cw::tap

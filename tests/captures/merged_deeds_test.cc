@@ -126,11 +126,11 @@ class Recuts : public Captured {
       for (const auto& [first, count] : frames) {
         const uint32_t nth = 8 * burst + first;
         const Frame data = numbered_bytes(nth * kSize, count * kSize);
-        trace.push_back({kStart + burst * 40 * kMillisecond,
-                         lab::build_frame({.connection = v4(packet::kTcp),
-                                           .payload = data,
-                                           .ip_id = static_cast<uint16_t>(nth + 1),
-                                           .tcp_seq = 1 + nth * kSize})});
+        trace.push_back(
+            {kStart + burst * 40 * kMillisecond, lab::build_frame({.connection = v4(packet::kTcp),
+                                                                   .payload = data,
+                                                                   .ip_id = static_cast<uint16_t>(nth + 1),
+                                                                   .tcp_seq = 1 + nth * kSize})});
       }
     }
     return trace;
@@ -207,7 +207,8 @@ TEST_F(ResentRecuts, Open_N3324_NorIsItTakenForAPieceThatANormalizerCuts) {
   const Trace sent = tag(with_resent(bursts({{0, 7}})));
   const Trace joined = each(shifted)(sent);
   const Trace cut = each(shifted)(with_resent(apart({0, 1, 2, 3, 4, 5, 6})));
-  const Verified verified = verify(translated_(joined), {{"box", sent, cut}, {"nat", joined, translated_(joined)}});
+  const Verified verified =
+      verify(translated_(joined), {{"box", sent, cut}, {"nat", joined, translated_(joined)}});
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(verified.findings(), testing::IsEmpty()), "modify at nat");
 }
 

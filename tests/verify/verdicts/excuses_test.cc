@@ -128,8 +128,8 @@ TEST(Excuses, N2305_AMirrorSpendsNoneOfAQueuesCount) {
 }
 
 // The findings if the first link makes `arrives` of `sent`.
-PlayedChain::Counts findings_of(const std::function<void(pb::Chain&)>& allow, const PlayedChain::Datagram& sent,
-                                const PlayedChain::Datagram& arrives) {
+PlayedChain::Counts findings_of(const std::function<void(pb::Chain&)>& allow,
+                                const PlayedChain::Datagram& sent, const PlayedChain::Datagram& arrives) {
   PlayedChain chain(1, {}, allow);
   chain.play = [&](size_t hop, const PlayedChain::Datagram&) {
     if (hop == 0) chain.deliver(hop, arrives);
@@ -150,7 +150,8 @@ TEST(Excuses, U17_ALinkMayBeAllowedToSetAnotherDscp) {
   const PlayedChain::Datagram sent = PlayedChain::packet(1);
   EXPECT_THAT(findings_of(dscp, sent, marked(sent, 0x28)), testing::IsEmpty());
   EXPECT_THAT(findings_of(other, sent, marked(sent, 0x28)), is_one_change());
-  EXPECT_THAT(findings_of(dscp, marked(sent, 3), marked(sent, 0x28)), is_one_change()) << "It clears a CE mark.";
+  EXPECT_THAT(findings_of(dscp, marked(sent, 3), marked(sent, 0x28)), is_one_change())
+      << "It clears a CE mark.";
 }
 
 TEST(Excuses, U17_AlsoWhileItsKeyChanges) {
@@ -188,7 +189,8 @@ TEST(Excuses, Open_U17_ARouterOnALinkMayAnswerAPacketWhoseTtlRunsOut) {
     datagram.insert(datagram.end(), frame.begin(), frame.end());
     return datagram;
   };
-  const Frame probe = rewritten({packet.begin() + packet::kVxlanSize, packet.end()}, [](Frame& bytes) { bytes[kIpAt + 8] = 1; });
+  const Frame probe = rewritten({packet.begin() + packet::kVxlanSize, packet.end()},
+                                [](Frame& bytes) { bytes[kIpAt + 8] = 1; });
   const auto routed = [](pb::Chain& settings) { settings.mutable_functions(0)->set_routed(true); };
   EXPECT_NONFATAL_FAILURE(
       EXPECT_THAT(findings_of(routed, in_datagram(probe), in_datagram(icmp_error(probe, "203.0.113.5"))),

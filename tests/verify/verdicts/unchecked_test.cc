@@ -125,7 +125,8 @@ TEST(Unchecked, N3046_EachCopyThatEntersInAVlanLetsOneLeaveThere) {
   EXPECT_FALSE(has_unchecked({{40, 40, 2 * kSecond, 2500 * kMillisecond}, {30, 30}}));
 
   std::vector<Crossing> broadcast;
-  for (uint8_t vlan = 1; vlan <= 40; ++vlan) broadcast.push_back({vlan, vlan, 0, kSlow - vlan * kMillisecond});
+  for (uint8_t vlan = 1; vlan <= 40; ++vlan)
+    broadcast.push_back({vlan, vlan, 0, kSlow - vlan * kMillisecond});
   EXPECT_FALSE(has_unchecked(broadcast));
   broadcast.back().leaves = 99;
   EXPECT_TRUE(has_unchecked(broadcast));
