@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "lab/forward/stand_ins.h"
@@ -20,8 +21,10 @@ class AWitness : public testing::Test, Outlet {
     tap = start(1, 0);
   }
 
+  std::unique_ptr<Tap> make(uint64_t seed) { return Tap::make({Role::kWitness, "fw", seed}, *this); }
+
   std::unique_ptr<Tap> start(uint64_t seed, Nanos now) {
-    std::unique_ptr<Tap> started = Tap::make({Role::kWitness, "fw", seed}, *this);
+    std::unique_ptr<Tap> started = make(seed);
     EXPECT_TRUE(started->set_chain(chain, now));
     return started;
   }
@@ -78,6 +81,14 @@ TEST_F(AWitness, N3203_HandsOnTheLogOfAChainThatWaitsForItsLastVerdicts) {
   pulls = 0;
   ASSERT_EQ(tap->continue_logs(saved, {chain.id()}, 9 * kSecond), 1);
   EXPECT_EQ(next_start({from_start}).value_or(LogStart()).log, log);
+}
+
+TEST_F(AWitness, Open_N3380_HandsOnTheLogOfAChainThatItHasLeft) {
+  tap->remove_chain(chain.id(), kSecond);
+  const std::string saved = tap->save_logs({}, 2 * kSecond);
+  tap = make(2);
+  tap->continue_logs(saved, {}, 2 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(next_start({{.key = {chain.id()}, .settings_version = 0}})), "next_start");
 }
 
 TEST_F(AWitness, N2005_SaysThatItDiscardsTheChainsPacketsIfItIsInline) {
