@@ -13,6 +13,8 @@ The reload of an instance that had just left the chain lost its log too: 25 drop
 
 **Fix.** A developer (a model) took that condition out. A chain that is being removed is handed on like any other. One whose points another chain has taken is not watched, so it is still not handed on.
 
+A chain that the tap itself has left is another bug, [N3380](N3380-reload-loses-left-chains-log.md).
+
 **Cost.** None.
 
 **Test.** `AWitness.N3203_*` failed without the fix. The tester's script passed on the real programs (1 run).

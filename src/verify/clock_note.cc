@@ -6,6 +6,7 @@ namespace cw::verify {
 namespace {
 
 constexpr int64_t kRounding = 2;
+constexpr Nanos kLongestToSave = 2 * kSecond;  // From the date of a mark, in steady state.
 
 int64_t milliseconds(Nanos time) { return time / kMillisecond; }
 
@@ -53,11 +54,12 @@ ClockNote::Recollection ClockNote::recall(std::span<const PlacedClock> clocks, N
   }
   const Nanos by_walls = nanos(milliseconds(now.wall - now.steady) + taker_behind);
   if (!no_later) return {.wall_offset = std::max(by_walls, least_offset)};
-  // The last clock that is left is compared with the verifiers' wall clocks and the ledger's. Either alone may
-  // have leapt.
+  // The last clock that is left is compared with the verifiers' wall clocks, which may differ. So the ledger's
+  // can clear it, unless that has lost time itself.
   const Nanos wall_offset = nanos(wall - earliest);
-  const bool lags_both = left == 1 && taps.size() > 1 && wall_offset < std::min(by_walls, least_offset);
-  return {no_earlier > *no_later || lags_both, wall_offset,
+  const bool fits_ledger = least_offset <= wall_offset && least_offset >= wall_offset - kLongestToSave;
+  const bool lags = left == 1 && taps.size() > 1 && now.wall != 0 && wall_offset < by_walls && !fits_ledger;
+  return {no_earlier > *no_later || lags, wall_offset,
           trusted_for < 0 ? kLongAgo : std::min(now.steady, nanos(*no_later - trusted_for))};
 }
 

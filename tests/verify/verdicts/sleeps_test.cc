@@ -181,8 +181,8 @@ TEST(Sleeps, N595_AnEarlierSleepHidesNoShortOne) {
               testing::ElementsAre(testing::Pair("drop dpi>exit", 50)));
 }
 
-// No clock is left to show it, but nor is a log that would prove a loss.
-TEST(Sleeps, N595_OneAccusesNobodyIfAllOtherTapsHaveRestarted) {
+// One clock loses half a second, and all the other taps restart.
+void expect_no_finding_beside_a_lone_clock(Nanos ledger_down) {
   for (size_t lossy = 0; lossy <= PlayedChain::kLastLink; ++lossy) {
     const size_t paused = lossy / 2 + 1;
     PlayedChain chain;
@@ -195,10 +195,15 @@ TEST(Sleeps, N595_OneAccusesNobodyIfAllOtherTapsHaveRestarted) {
     for (size_t place = 0; place <= PlayedChain::kExit; ++place) {
       if (place != paused) chain.tap(place).restart();
     }
+    chain.saved().marked_at = chain.saved().marked_at.value_or(0) + ledger_down;
     chain.verifier->start();
     EXPECT_THAT(chain.findings(), testing::IsEmpty()) << lossy;
   }
 }
+
+TEST(Sleeps, N595_OneAccusesNobodyIfAllOtherTapsHaveRestarted) { expect_no_finding_beside_a_lone_clock(0); }
+
+TEST(Sleeps, N3204_NorIfTheLedgerWasDownToo) { expect_no_finding_beside_a_lone_clock(6 * kSecond); }
 
 // A new owner waits for the exit. Meanwhile the last witness comes back with a clock that has begun again.
 // The first link loses 50 packets.
@@ -246,27 +251,38 @@ TEST(Sleeps, AnIdleChainStaysCurrentWhileItSavesItsClocks) {
 
 // The edge server's clock steps at one of these times. Then all is down but the witness of the IDS, which drops
 // 50 packets.
-TEST(Sleeps, N3204_AFastWallClockIsNone) {
+PlayedChain::Counts findings_after_a_step(Nanos step, Nanos stepped_at, Nanos ledger_down = 0) {
   constexpr size_t kWitness = 2;
+  PlayedChain chain;
+  chain.play = [](size_t hop, const PlayedChain::Datagram& datagram) {
+    return hop == 2 * kWitness - 1 && PlayedChain::serial(datagram) / 50 == 16;
+  };
+  chain.world.after(stepped_at, [&] {
+    for (sim::Process* each : {chain.verifier, &chain.tap(0)}) each->step_wall(step);
+  });
+  chain.world.after(6 * kSecond, [&] { chain.verifier->kill(); });
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, 10 * kMillisecond, 15 * kSecond);
+  for (size_t place = 0; place <= PlayedChain::kExit; ++place) {
+    if (place != kWitness) chain.tap(place).restart();
+  }
+  chain.saved().marked_at = chain.saved().marked_at.value_or(0) + ledger_down;
+  chain.verifier->start();
+  return chain.findings();
+}
+
+TEST(Sleeps, N3204_AFastWallClockIsNone) {
   for (const Nanos step : {kSecond, 100 * kSecond}) {
     for (const Nanos stepped_at : {kSecond, 3 * kSecond, 7 * kSecond}) {
-      PlayedChain chain;
-      chain.play = [](size_t hop, const PlayedChain::Datagram& datagram) {
-        return hop == 2 * kWitness - 1 && PlayedChain::serial(datagram) / 50 == 16;
-      };
-      chain.world.after(stepped_at, [&] {
-        for (sim::Process* each : {chain.verifier, &chain.tap(0)}) each->step_wall(step);
-      });
-      chain.world.after(6 * kSecond, [&] { chain.verifier->kill(); });
-      chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, 10 * kMillisecond, 15 * kSecond);
-      for (size_t place = 0; place <= PlayedChain::kExit; ++place) {
-        if (place != kWitness) chain.tap(place).restart();
-      }
-      chain.verifier->start();
-      EXPECT_THAT(chain.findings(), testing::ElementsAre(testing::Pair("drop ids", 50)))
+      EXPECT_THAT(findings_after_a_step(step, stepped_at), testing::ElementsAre(testing::Pair("drop ids", 50)))
           << step << " " << stepped_at;
     }
   }
+}
+
+TEST(Sleeps, Open_N3381_AFastWallClockIsNoneThoughTheLedgerWasDown) {
+  EXPECT_THAT(findings_after_a_step(0, 7 * kSecond, 6 * kSecond), testing::SizeIs(1));
+  const auto found = findings_after_a_step(kSecond, 7 * kSecond, 6 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, testing::SizeIs(1)), "");
 }
 
 }  // namespace
