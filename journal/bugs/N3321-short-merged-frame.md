@@ -5,7 +5,7 @@ Class: WRONG
 
 **Found by.** A tester (a model), as a lead, with a generator of honest chains. A developer (a model) traced it on the real programs.
 
-**How it showed.** Of 3,600 honest chains with merged captures and policy drops, 38 were accused. This and [N3322](N3322-normalizers-pieces.md) are 33 of them.
+**How it showed.** Of 3,600 honest chains with merged captures and policy drops, at least 38 were accused. With this and [N3322](N3322-normalizers-pieces.md) mended, 5 were.
 
 **Cause.** Only a frame that was too long for a wire, or had an unfinished checksum, was thought to stand for several. Two short segments with a right checksum are neither.
 
