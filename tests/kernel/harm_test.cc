@@ -203,7 +203,7 @@ TEST_P(HarmTest, N1391_AFloodFromASenderOfHighPriorityLosesNone) {
 // on_debian_kernel.sh makes that cgroup, which outweighs ksoftirqd a hundred times.
 TEST_P(HarmTest, Open_N1391_AFloodFromAHeavyCgroupLosesNone) {
   if (has_tcx() || access("/cgroups/heavy/cgroup.procs", W_OK) != 0)
-    GTEST_SKIP() << "it is for make test-kernel";
+    GTEST_SKIP() << "only an emulated kernel shows it";
   start({{1, kShut}});
   std::ofstream("/cgroups/heavy/cgroup.procs") << getpid();
   for (int i = 0; i < 10'000; ++i) send();
