@@ -428,7 +428,10 @@ bool Reconciler::take_tied(Dissected& frame, Interior::Tie& tie) {
   for (const auto& [original, seen] : left) {
     const size_t taken = ready_.size();
     take(frame, *original, seen);
-    if (seen.told) ready_[taken]->digested.digest = seen.told->digest;
+    if (!seen.told) continue;
+    // Only a part of it came this far, which stands for none of the packets that it joins.
+    ready_.resize(taken + 1);
+    ready_[taken]->digested.digest = seen.told->digest;
   }
   if (keeps_clock) std::tie(offset_, last_taken_) = clock;
   if (same && tie.unfinished.empty()) return true;

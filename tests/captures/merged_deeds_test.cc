@@ -202,6 +202,18 @@ TEST_F(ResentRecuts, N3323_AResentSegmentIsNoPieceOfAJoinedFrame) {
                     {{"box", sent, translated_(with_resent(bursts({{0, 7}})))}});
 }
 
+TEST_F(ResentRecuts, N3325_APartOfAJoinedFrameBringsNoBlockedPacketThroughANormalizer) {
+  verify_options_.allow = {"nat=nat", "box=normalize"};
+  verify_options_.may_drop = {"fw"};
+  const Change no_ids = each([](const Frame& frame) { return lab::with_ip_id(frame, 0); });
+  const auto after_nat = [&](const Trace& trace) { return no_ids(translated_(with_resent(trace))); };
+  const Trace sent = tag(no_ids(with_resent(apart({2, 3, 4}))));
+  const Trace left = after_nat(apart({2, 3}));
+  expect_no_finding(left, {{"nat", sent, after_nat(bursts({{2, 1}, {3, 2}}))},
+                           {"fw", after_nat(apart({2, 3, 4})), left},
+                           {"box", left, left}});
+}
+
 TEST_F(ResentRecuts, Open_N3324_NorIsItTakenForAPieceThatANormalizerCuts) {
   verify_options_.allow = {"box=normalize", "nat=nat"};
   const Trace sent = tag(with_resent(bursts({{0, 7}})));
