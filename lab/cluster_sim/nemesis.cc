@@ -4,7 +4,6 @@
 
 #include "base/text.h"
 #include "control/cluster_state.h"
-#include "control/earlier.h"
 #include "control/groups.h"
 #include "control/protocol.h"
 #include "lab/cluster_sim/record.h"
@@ -270,12 +269,13 @@ void Nemesis::change_settings() {
 
 // A permission that its function does not use allows no deed. All but the first two take new ties.
 void Nemesis::change_in_a_burst() {
+  static constexpr int kMostChanges = 32;
   static constexpr std::array kUnused{"trailer", "link_talk", "reject", "nat udp port 1", "normalize"};
   Cluster::Chain& chain = cluster_.chains()[dice_.below(cluster_.chains().size())];
   const size_t choices = !may_open_gaps_ ? 2 : kUnused.size();
   std::vector<std::string> changes;
   Nanos time = 0;
-  for (int64_t left = dice_.between(2, 5); left > 0 && changes_ < control::kMostEarlier; --left, ++changes_) {
+  for (int64_t left = dice_.between(2, 5); left > 0 && changes_ < kMostChanges; --left, ++changes_) {
     pb::ControlCommand command;
     if (dice_.chance(0.4) || chain.spec.functions().empty()) {
       command.mutable_rotate_key()->set_name(chain.spec.name());

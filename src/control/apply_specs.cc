@@ -1,4 +1,5 @@
 #include "control/chain_settings.h"
+#include "control/earlier.h"
 #include "control/edit.h"
 #include "control/groups.h"
 #include "control/limits.h"
@@ -184,6 +185,14 @@ void list_differences(Edit edit, const pb::ApplySpecs& specs, std::span<const pb
   }
 }
 
+// A verifier may be waiting for the very tap that a change takes away.
+bool needs_room(const pb::ChainRecord& old, const pb::Chain& chain) {
+  const NodeNames before = tap_names(old.chain());
+  const NodeNames after = tap_names(chain);
+  return !old.chain().removed() && !describe_change(old.chain(), chain).empty() &&
+         !(after.size() < before.size() && std::ranges::includes(before, after));
+}
+
 }  // namespace
 
 Status apply_specs(Edit edit, const pb::ApplySpecs& specs) {
@@ -216,6 +225,11 @@ Status apply_specs(Edit edit, const pb::ApplySpecs& specs) {
       if (Status admitted = admit_addresses(edit.state, node); !admitted) return admitted;
     }
     if (Status admitted = admit_chains(edit, chains, find_node); !admitted) return admitted;
+  }
+  for (const pb::Chain& chain : chains) {
+    const pb::ChainRecord* old = edit.state.chain(chain.tenant(), chain.name());
+    if (old == nullptr || !edit.is_under(kEditionOfSeamlessChanges) || !needs_room(*old, chain)) continue;
+    if (Status admitted = admit_change(*old, edit.command.time()); !admitted) return admitted;
   }
 
   // Nothing fails from here on.

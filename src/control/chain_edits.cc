@@ -258,6 +258,9 @@ Status remove_chain(Edit edit, const pb::ChainName& name) {
 Status rotate_key(Edit edit, const pb::ChainName& name) {
   const auto found = find_chain(edit.state, name);
   if (!found) return found.error();
+  if (edit.is_under(kEditionOfSeamlessChanges)) {
+    if (Status admitted = admit_change(**found, edit.command.time()); !admitted) return admitted;
+  }
   await_chain(edit, (*found)->chain().id());
   give_new_key(edit, **found);
   return {};

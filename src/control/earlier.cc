@@ -11,7 +11,31 @@ constexpr Nanos kFormerKeyStays = 33 * kSecond;
 
 constexpr int kMostAtOnce = 500;
 
+// Taps keep an ended log for 10 minutes (tap/logs.h).
+constexpr Nanos kLogsGone = 660 * kSecond;
+
+// Large settings get fewer places, since each change sends them all to the verifier.
+bool is_full(const pb::ChainRecord& record, int times = 1) {
+  constexpr int kLeast = 32;
+  constexpr size_t kMostBytes = 256 << 10;
+  const int count = record.earlier_size();
+  return count >= times * kMostEarlier ||
+         (count >= times * kLeast && count * record.chain().ByteSizeLong() >= times * kMostBytes);
+}
+
+bool can_spare_oldest(const pb::ChainRecord& record, Nanos time) {
+  return record.earlier(1).changed_at() + kLogsGone <= time;
+}
+
 }  // namespace
+
+Status admit_change(const pb::ChainRecord& old, Nanos time) {
+  if (!is_full(old) || can_spare_oldest(old, time)) return {};
+  return fail(Code::kLimit,
+              "chain '{}' has {} changes that its verifier has yet to pass; wait for that, which takes 40 s "
+              "after a new key",
+              old.chain().name(), old.earlier_size());
+}
 
 void keep_earlier(const pb::ChainRecord& old, pb::ChainRecord& record, Nanos time) {
   const pb::Chain& before = old.chain();
@@ -20,7 +44,8 @@ void keep_earlier(const pb::ChainRecord& old, pb::ChainRecord& record, Nanos tim
   chain.set_changed_at(time);
   // Both change at once only if verdicts were lost. No log from before that may be judged again.
   if (old.assignment() != record.assignment()) return forget_earlier(record);
-  if (record.earlier_size() == kMostEarlier) record.mutable_earlier()->DeleteSubrange(0, 1);
+  if (is_full(record, 2) || (is_full(record) && can_spare_oldest(record, time)))
+    record.mutable_earlier()->DeleteSubrange(0, 1);
   *record.add_earlier() = before;
   chain.set_former_key(before.former_key());
   bool former_rewrites = rewrites_fields(before) != before.former_naming_differs();

@@ -3,7 +3,7 @@
 namespace cw::verify {
 namespace {
 
-constexpr size_t kMostChanges = 128;
+constexpr size_t kMostChanges = 512;  // More than group 0 keeps.
 
 std::pair<uint32_t, uint32_t> order_of(const pb::Chain& chain) {
   return {chain.version(), chain.instances_version()};

@@ -4,6 +4,7 @@
 
 #include "control/chain_settings.h"
 #include "control/directory.h"
+#include "control/earlier.h"
 #include "control/limits.h"
 #include "control/news.h"
 #include "control/protocol.h"
@@ -441,6 +442,21 @@ TEST_F(Commands, HistoryIsBounded) {
   for (int i = 0; i < 100; ++i) run(rotate);
   EXPECT_EQ(state_.chain(1)->history_size(), kMaxHistory);
   EXPECT_EQ(state_.chain(1)->history().rbegin()->version(), 101);
+}
+
+TEST_F(Commands, N2881_ManyChangesPushOutNoUnreadSettings) {
+  pb::ChainSpec spec = watched("busy", 2);
+  ASSERT_EQ(run(apply({spec})).error(), "");
+  Command rotate;
+  rotate.mutable_rotate_key()->set_name("busy");
+  for (int i = 0; i < kMostEarlier; ++i) ASSERT_EQ(run(rotate).error(), "");
+  EXPECT_THAT(run(rotate).error(), HasSubstr("has yet to pass"));
+  EXPECT_EQ(run(apply({spec})).unchanged(), 1);
+  spec.mutable_functions(0)->set_may_send(true);
+  EXPECT_THAT(run(apply({spec})).error(), HasSubstr("has yet to pass"));
+  spec.clear_functions();
+  EXPECT_EQ(run(apply({spec})).error(), "");
+  EXPECT_EQ(state_.chain(2)->earlier(0).version(), 1);
 }
 
 TEST_F(Commands, NameThatTwoTenantsUseNeedsItsTenant) {

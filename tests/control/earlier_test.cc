@@ -1,7 +1,5 @@
 #include "control/earlier.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "control/news.h"
 #include "tests/control/fixture.h"
 
@@ -45,12 +43,6 @@ TEST(Earlier, N2604_AVerifierThatHearsLateLearnsWhenEachChangeWasMade) {
   }
 }
 
-TEST(Earlier, Open_N2881_ManyChangesPushOutNoUnreadSettings) {
-  fleet::Started fleet({.servers = 6}, 1);
-  for (int count = 0; count <= kMostEarlier; ++count) fleet.rotate_key(fleet::chain_spec(0, 0).name());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fleet.state()->chain(1)->earlier(0).version(), 1), "version");
-}
-
 TEST(Earlier, H202_ATapThatHasLeftHearsWhoMayReadItsLogs) {
   fleet::Started fleet({.servers = 6}, 0);
   pb::ChainSpec spec = fleet::watched(fleet::chain_spec(0, 0));
@@ -91,8 +83,8 @@ TEST_F(NewKeys, H1115_KeepTheFormerOneWhileTheyOverlap) {
 }
 
 TEST_F(NewKeys, LeaveALimitedHistory) {
-  for (int count = 0; count < 2 * kMostEarlier; ++count) former_key_after(std::to_string(count), 0);
-  EXPECT_EQ(record.earlier_size(), kMostEarlier);
+  for (int count = 0; count < 3 * kMostEarlier; ++count) former_key_after(std::to_string(count), 0);
+  EXPECT_EQ(record.earlier_size(), 2 * kMostEarlier);
   EXPECT_EQ(record.earlier().rbegin()->version() + 1, record.chain().version());
 }
 

@@ -146,6 +146,17 @@ TEST_F(AChange, N2007_OfDelayTwiceThatTheVerifierHearsAsOne) {
   expect_no_gap();
 }
 
+TEST_F(AChange, N2881_OfDelayAHundredTimesInOneBacklog) {
+  rig.verifier().kill();
+  for (uint32_t count = 0; count < 100; ++count) {
+    tamper_for(0.2, kExit);
+    rig.change([&](pb::Chain& chain) { chain.set_max_delay_us(2000 + count); });
+  }
+  rig.verifier().start();
+  run(10);
+  expect_no_gap();
+}
+
 TEST_F(AChange, H201_OfInstancesTwiceInABacklog) {
   cut_off_ids();
   for (const int stage : {kFirewall, kIds, kExit}) tamper_for(1, stage);

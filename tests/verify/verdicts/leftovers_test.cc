@@ -152,6 +152,14 @@ TEST_P(Leftovers, N3104_OneMayLeaveAfterMayDropIsNarrowed) {
   EXPECT_EQ(findings(), (Counts{{"inject firewall", 2}}));
 }
 
+TEST_P(Leftovers, N3104_OneMayLeaveThoughItsFunctionHasAnotherName) {
+  hold(kFirewall, 1, {30});
+  at(4, [this] { chain.set_name("filter"); });
+  permit(5, false);
+  forge(kFirewall, 15);
+  EXPECT_EQ(findings(), (Counts{{"inject filter", 1}}));
+}
+
 TEST_P(Leftovers, N3104_OneMayLeaveAfterMayDropAndTwoPaths) {
   hold(kFirewall, 1, {30});
   permit(3, false);
