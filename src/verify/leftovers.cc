@@ -16,13 +16,22 @@ uint64_t print_of_key(const pb::Chain& chain) {
   return key ? packet::Digester(*key).digest_of({}) | 1 : 0;
 }
 
-std::vector<int> hops_of(const pb::Chain& chain, const std::string& function) {
+std::vector<int> hops_of(const pb::Chain& chain, const pb::Function* function) {
   std::vector<int> hops;
   for (int hop = 1; const Leg& leg : legs_of(chain)) {
-    if (chain.functions(leg.function).name() == function) hops.push_back(hop);
+    if (&chain.functions(leg.function) == function) hops.push_back(hop);
     hop += 2;
   }
   return hops;
+}
+
+const pb::Function* holder_of(const Leftovers::Part& part, const pb::Chain& chain) {
+  const pb::Function* renamed = nullptr;
+  for (const pb::Function& function : chain.functions()) {
+    if (function.name() == part.function) return &function;
+    if (function.witness().node() == part.witness) renamed = &function;
+  }
+  return renamed;
 }
 
 }  // namespace
@@ -33,10 +42,10 @@ Leftovers Leftovers::of(const decide::Core& core, const recover::Recovery& recov
   const auto length = [&](Nanos until) {
     return tap::ceil_to(std::clamp(until, end, end + kLongest) - end, kMillisecond);
   };
-  const auto add = [&](const std::string& function, decide::Late late, size_t most) {
+  const auto add = [&](Part part, decide::Late late, size_t most) {
     late = recovery.by_next_key(std::move(late));
     late.shed(most);
-    Part part{.function = function, .any_for = length(late.any_until)};
+    part.any_for = length(late.any_until);
     for (const auto& [name, until] : late.named) {
       if (until <= end) continue;
       part.names.push_back(name);
@@ -44,10 +53,10 @@ Leftovers Leftovers::of(const decide::Core& core, const recover::Recovery& recov
     }
     if (part.any_for > 0 || !part.names.empty()) all.parts.push_back(std::move(part));
   };
-  add("", core.lost(), kMostNames);
+  add({}, core.lost(), kMostNames);
   // Only its witness could tie a packet that a function rewrites, and that begins anew.
   for (const pb::Function& function : chain.functions())
-    add(function.name(), core.held(hops_of(chain, function.name()), true),
+    add({function.name(), function.witness().node()}, core.held(hops_of(chain, &function), true),
         (permissions_of(function) & kRewrites) != 0 ? 0 : kMostNames);
   return all.parts.empty() ? Leftovers() : all;
 }
@@ -58,8 +67,11 @@ void Leftovers::give(decide::Core& core, const pb::Chain& first_settings) const 
     decide::Late late{.any_until = part.any_for > 0 ? end + part.any_for : kLongAgo};
     for (const uint64_t name : part.names) late.named.emplace_back(name, end + part.named_for);
     if (key_print != print_of_key(first_settings)) late.shed(0);
-    if (part.function.empty()) core.add_lost(late);
-    for (const int hop : hops_of(first_settings, part.function))
+    if (part.function.empty()) {
+      core.add_lost(late);
+      continue;
+    }
+    for (const int hop : hops_of(first_settings, holder_of(part, first_settings)))
       core.add_held(hop, late,
                     recover::Cause{{static_cast<uint8_t>(hop)}, Reason::kSettingsChanged}.packed());
   }
@@ -70,6 +82,7 @@ void Leftovers::write(Writer& out) const {
   out.varint(parts.size());
   for (const Part& part : parts) {
     out.text(part.function);
+    out.text(part.witness);
     for (const Nanos time : {part.named_for, part.any_for}) out.varint(time / kMillisecond);
     out.varint(part.names.size());
     for (const uint64_t name : part.names) out.varint(name);
@@ -80,6 +93,7 @@ Leftovers Leftovers::read(Reader& in) {
   Leftovers all{in.varint()};
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
     Part& part = all.parts.emplace_back(std::string(in.text()));
+    part.witness = in.text();
     for (Nanos* time : {&part.named_for, &part.any_for})
       *time = static_cast<Nanos>(std::min<uint64_t>(in.varint(), kLongest / kMillisecond)) * kMillisecond;
     part.names.resize(in.count());

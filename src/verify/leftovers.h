@@ -15,6 +15,7 @@ namespace cw::verify {
 struct Leftovers {
   struct Part {
     std::string function;  // That holds them. Empty for the missing ones.
+    std::string witness;   // Its node, by which a function that has been renamed is known.
     std::vector<uint64_t> names;
     // From the end of the path, in whole milliseconds: how long those may come out, and how long any other.
     Nanos named_for = 0;
