@@ -178,6 +178,24 @@ TEST_P(Leftovers, N3104_OneWhoseNameIsGoneIsADoubtForItsTime) {
   EXPECT_EQ(findings(), (Counts{{"inject firewall", 1}}));
 }
 
+TEST_P(Leftovers, N3400_ANarrowDropExcusesNoOtherPacketUnderLaterPaths) {
+  permit(0.5, false, {"drop tcp"});
+  permit(12, false, {"drop tcp", "send tcp port 1"});
+  permit(18, false, {"drop tcp"});
+  for (const double time : {25, 35, 45}) forge(kFirewall, time);
+  EXPECT_EQ(findings(), (Counts{{"inject firewall", 3}}));
+}
+
+TEST_P(Leftovers, N3401_OneMayLeaveThoughATapHearsOfThePathLate) {
+  hold(kFirewall, 1, {28});
+  hold(2, 1, {28});
+  at(4, [this] { chain.deaf = PlayedChain::kExit; });
+  at(41, [this] { chain.catch_up(PlayedChain::kExit); });
+  hold(kFirewall, 4.5, {34});
+  permit(5, false, {"drop tcp"});
+  EXPECT_EQ(findings(), (Counts{{"drop firewall>ids", 1}, {"sequel inject firewall>ids", 1}}));
+}
+
 TEST_P(Leftovers, N3105_ATapThatHearsOfAKeyLateExcusesNoFirewall) {
   block_every_other();
   at(1, [this] { chain.deaf = 0; });
