@@ -36,6 +36,7 @@ struct Tick {
   // The detours of the packets that have left the hops so far, by digest.
   boost::unordered_flat_map<uint64_t, Detour> detours;
   std::vector<std::pair<Gap, Half>> counts;  // The gaps that have just begun, and each one's count at a hop.
+  Nanos path_ends = kForever;                // What may still come out then is kept for the next core.
 };
 
 // Counts the packets that enter and leave one link, or one instance of a function.

@@ -352,14 +352,15 @@ void Counter::sweep(Nanos bound, std::span<const uint8_t> instances, bool is_wat
   if (tick.now + kTick > std::max(forgot_until_, is_branched_ ? kLongAgo : shadow_until())) recall_.index();
   // The link below asks what this may have passed on, for as long as that link may hold it.
   const Nanos below = kind_ == Hop::kFunction && is_watched ? kStallLimit + kAskedWithin : 0;
-  const Nanos let_go = bound - kBlockedKept - (is_watched ? kAskedWithin : 0);
+  const Nanos aged = std::min(bound, tick.path_ends);
+  const Nanos let_go = aged - kBlockedKept - (is_watched ? kAskedWithin : 0);
   recall_.expire(rules_.may_drop ? let_go : all_overdue - below);
   held_.expire(let_go);
   expected_.expire(rules_.may_drop ? tick.now + 3 * kTick - kStallLimit
                                    : bound - kExpectedKept - kAskedWithin);
   forgotten_.expire(bound - below);
   for (Recall* list : {&owed_, &owed_as_}) list->expire(bound - kBlockedKept);
-  lost_.expire(bound - kLateLimit);
+  lost_.expire(aged - kLateLimit);
   displaced_.expire(all_overdue);
   parted_.expire(bound - kStallLimit);
 }

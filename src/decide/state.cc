@@ -128,6 +128,7 @@ void Core::State::advance(Output& out, size_t sift_from) {
 void Core::State::step(Output& out) {
   now += kTick;
   Tick tick{now, fates, teller_, out, strangers_, static_cast<int64_t>(caps_.inside)};
+  tick.path_ends = path_ends;
   // What passed one blind instance of several was seen on its way there, so the link below need not excuse
   // more.
   tick.may_have_passed = [this](Source source, const Sighting& packet) {
