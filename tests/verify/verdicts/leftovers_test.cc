@@ -189,8 +189,8 @@ TEST_P(Leftovers, N3400_ANarrowDropExcusesNoOtherPacketUnderLaterPaths) {
 TEST_P(Leftovers, N3401_OneMayLeaveThoughATapHearsOfThePathLate) {
   hold(kFirewall, 1, {28});
   hold(2, 1, {28});
-  at(4, [this] { chain.deaf = PlayedChain::kExit; });
-  at(41, [this] { chain.catch_up(PlayedChain::kExit); });
+  at(4, [this] { chain.tap(PlayedChain::kExit).pause(); });
+  at(41, [this] { chain.tap(PlayedChain::kExit).resume(); });
   hold(kFirewall, 4.5, {34});
   permit(5, false, {"drop tcp"});
   EXPECT_EQ(findings(), (Counts{{"drop firewall>ids", 1}, {"sequel inject firewall>ids", 1}}));
