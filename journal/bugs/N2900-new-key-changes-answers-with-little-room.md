@@ -7,7 +7,7 @@ Class: TEST
 
 **How it showed.** Eight failed `Histories.WithShortFramesPiecesALateStartAndLittleRoom`, with "a new key changes the answers" and nothing else. The usual seeds pass.
 
-**Cause.** Not traced. It may be [U7](U7-move-trimmed-checkpoint-excuses-injections.md): a filter of forgotten names cannot be renamed.
+**Cause.** Seed 51000823 passes if `Forgotten::lose_names` is never called. Having that skip expired filters mended none of the eight, and was undone. So it is probably [U7](U7-move-trimmed-checkpoint-excuses-injections.md): a filter of forgotten names cannot be renamed.
 
 **How to see it.** `CW_FIRST_SEED=51000823 CW_SEEDS=1 build/decide_tests --gtest_filter='*LittleRoom'`
 

@@ -11,7 +11,7 @@ All ten were told as injected (3 runs of 3). So they were if it was withdrawn, a
 
 **Cause.** Those changes begin a new core. `Recovery::start_anew` lets a function have forgotten packets only if `may_drop_` says so, and that knows only the new path's settings.
 
-**Fix.** That checkpoint also has what each function had blocked, by the function's name: [what-a-hop-still-holds.md](../what-a-hop-still-holds.md).
+**Fix.** That checkpoint also has what each function had blocked, by the function's name or else its witness: [what-a-hop-still-holds.md](../what-a-hop-still-holds.md).
 
 **Cost.** Up to 9 KB a function in that checkpoint. A held packet that comes out is a doubt. If names are missing, so is any new packet of that function, for the rest of their 33 s.
 

@@ -1,6 +1,6 @@
 # N3400: After a new path, a function that may drop only some packets can forge any other for 33 s and get no finding.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 8ab716aa, first in a random run beside 73ce32a2.
@@ -9,6 +9,10 @@ Class: CLEAN
 None of 20 packets to port 53 that it forged 6 to 16 s later got a finding (2 runs of 2). With 500 blocked all were told (1 run). It is a regression: 73ce32a2 (2 runs) and 518afbab (1 run) told all.
 In the random runs, a second new path within 33 s of one with `drop tcp` did the same to UDP with nothing blocked, and altered packets read `drop`.
 
-**Cause.** Only read. `Leftovers::of` merges what all legs of a function hold, and `Leftovers::give` hands the time for packets with no name to each of its new legs. So a leg that never had `may_drop` gets the excuse of one that had.
+**Cause.** Our fix of N3104 merged what all legs of a function may hold, and gave that to every leg of the next path.
 
-**Test.** `tests/finds/history/new_path_widens_narrow_drop.py`, which is expected to fail.
+**Fix.** The legs that may drop hand theirs on with their selectors. While the function keeps those selectors, only its legs that may drop take them.
+
+**Cost.** The selectors are in that checkpoint.
+
+**Test.** `Leftovers.N3400_*` failed without the fix. The tester's script passed on the real programs (1 run).

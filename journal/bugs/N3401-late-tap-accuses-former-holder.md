@@ -1,6 +1,6 @@
 # N3401: If one tap hears of a narrower `may_drop` half a minute late, the packets that the function held read `inject`.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 8ab716aa, first in a random run.
@@ -9,6 +9,10 @@ Class: WRONG
 All ten were told as injected (2 runs of 2). With no pause there was no finding (1 run). 73ce32a2 and 518afbab have it too (1 run each). It is what is left of N3104.
 In the random runs a paused tagger or witness did the same, and a packet that a link held across the change was counted twice.
 
-**Cause.** Only read. The old core runs on to the end of the last log, and forgets its blocked and lost packets as its time passes. Only then is `Leftovers::of` called, though the next core begins where the first log ended.
+**Cause.** The old core runs on until the last tap has heard, and let the names expire meanwhile. The next core begins at the change.
 
-**Test.** `tests/finds/history/late_tap_accuses_former_holder.py`, which is expected to fail.
+**Fix.** Those lists no longer age once the path has ended.
+
+**Cost.** They are kept until the last tap has heard, within the core's caps.
+
+**Test.** `Leftovers.N3401_*`. Its first form, with a tap that answered and did not hear, passed without the fix. The tester's script passed on the real programs (1 run).

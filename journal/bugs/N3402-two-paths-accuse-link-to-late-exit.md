@@ -1,6 +1,6 @@
 # N3402: If a `drop` for some packets is granted and withdrawn while the exit is cut off or paused, a second of honest packets reads `inject`.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 8ab716aa, first in a random run.
@@ -9,8 +9,12 @@ Class: WRONG
 The 16 to 19 packets of the second after the first change were told as injected on `ids>exit` (2 runs of 2 with a cut, and 3 of 3 with pauses of 12 to 42 s). 73ce32a2 and 518afbab have it too (1 run each).
 There was no finding without the second change, with a new key in its place, with a `select` that came and went, or in a chain of one function.
 
-**Cause.** Only read, and not certain. The permission adds a leg, so the second function's points have other numbers under version 2, and their old ones again under version 3.
-The feed of version 1 then takes the start of version 3's log for its `succeeded_at`, and `ChainFeeds::ended_at` calls the old log complete until then. The gap of `outdate` begins only a second after the change.
-Adding a function and taking it out again did the same on f1f4fb41 (1 run), which fits that.
+**Cause.** The permission adds a leg, so the second function's logs have another number under version 2, and their old one again under version 3.
+The tap said that version 3's log continued version 1's, so the verifier took the first for complete until then.
+The tester saw the same on adding a function and taking it out again (1 run). We did not run that.
 
-**Test.** `tests/finds/history/two_paths_accuse_link_to_late_exit.py`, which is expected to fail.
+**Fix.** A log continues another only if the version just before had its leg.
+
+**Cost.** None.
+
+**Test.** `AWitness.N3402_*` failed without the fix. The tester's script passed on the real programs (1 run).

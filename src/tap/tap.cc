@@ -140,6 +140,7 @@ Tap::Chain& Tap::begin_version(const pb::Chain& settings, const Key& key, const 
   std::string wiring = wiring_of(settings, logs_.role(), place);
   Chain* const old = find(settings.id());
   const bool is_seamless = old != nullptr && old->wiring == wiring && !old->removed;
+  const auto old_legs = is_seamless ? old->legs : decltype(old->legs)();
   const Nanos overlap_until = old != nullptr && old->key == key ? old->overlap_until : now + kKeyOverlap;
   if (is_seamless) hand_over(*old);
   end_chain(settings.id(), now);
@@ -164,7 +165,10 @@ Tap::Chain& Tap::begin_version(const pb::Chain& settings, const Key& key, const 
   chain.in_kernel = !place.points[0].empty();
   logs_.set_tenant(chain.id, settings.tenant());
   logs_.lapses().set_in_kernel(chain.id, chain.in_kernel);
-  if (is_seamless) std::ranges::for_each(logs_of(chain), &Log::set_seamless);
+  // A leg that the last version lacked may have an older log, which ended long before.
+  for (Log* log : logs_of(chain)) {
+    if (std::ranges::count(old_legs, log->key().function) > 0) log->set_seamless();
+  }
   return chain;
 }
 

@@ -91,6 +91,20 @@ TEST_F(AWitness, Open_N3380_HandsOnTheLogOfAChainThatItHasLeft) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(next_start({{.key = {chain.id()}, .settings_version = 0}})), "next_start");
 }
 
+TEST_F(AWitness, N3402_SaysThatALogContinuesAnotherOnlyIfNoVersionLayBetween) {
+  for (const uint32_t version : {2, 3, 4}) {
+    chain.set_version(version);
+    chain.mutable_functions(0)->clear_allow();
+    if (version != 3) chain.mutable_functions(0)->add_allow("drop tcp");  // It has a second leg.
+    ASSERT_TRUE(tap->set_chain(chain, version * kSecond));
+  }
+  ASSERT_EQ(
+      next_start({{.key = {chain.id(), 1}, .settings_version = 2}}).value_or(LogStart()).settings_version, 2);
+  const LogStart next = next_start().value_or(LogStart());
+  EXPECT_EQ(next.settings_version, 4);
+  EXPECT_FALSE(next.continues);
+}
+
 TEST_F(AWitness, N2005_SaysThatItDiscardsTheChainsPacketsIfItIsInline) {
   chain.mutable_functions(0)->mutable_witness()->clear_points();
   chain.mutable_functions(0)->mutable_witness()->clear_return_points();
