@@ -12,6 +12,8 @@ Class: CAUTIOUS
 
 **What is left.** The core now goes on across most permissions (`AChange.N1260_*`). A NAT that is given `reject`, `flush` or `normalize` still gets new ties.
 
+So does one that loses `nat` and `may_drop` together. A tester (a model) saw 30 of its 32 injections only doubted, where 518afbab told all. By reading, that commit accused a held packet that left translated.
+
 **Tried.** Keeping the former ties made the test pass, and accused honest functions in the simulator: [judging-by-time-of-entry.md](../judging-by-time-of-entry.md).
 
 **Test.** `HeldPackets.Open_N1260_OneThatLeavesTwiceAfterANewPermissionIsAnInjection`.

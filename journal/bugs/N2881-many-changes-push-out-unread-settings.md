@@ -15,6 +15,6 @@ Those tests stay under that. A change that only takes taps away is never refused
 
 **Cost.** That refusal, for 11 minutes at most. A record can be eight times as large.
 
-**Test.** `Commands.N2881_*` and `AChange.N2881_*`, which we did not run without the fix. They replace the test that was expected to fail.
+**Test.** `AChange.N2881_*` failed with room for only 32. `Commands.N2881_*` was not run without the refusal. They replace the test that was expected to fail.
 Of 240 fresh seeds of two `NetworkFaults` tests (from 770000), ten failed before and five after. Two of the five that it mended had numbered a block twice.
 Of the five that are left we read three. Each was an injection some seconds after an instance had joined at that place.
