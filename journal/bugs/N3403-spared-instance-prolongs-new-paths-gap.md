@@ -17,3 +17,5 @@ It is a regression: 73ce32a2 told all (2 runs). In a longer run such packets rea
 **Cost.** N3065 is back in full across a change of path.
 
 **Test.** `Instances.N3403_*`. We saw it fail without the fix, in a first form whose firewall could drop. The tester's script passed on the real programs (1 run).
+
+**Review of the tests,** by a second model. The new test has the deleted script's cut, death and change at the same times, and demands the finding.

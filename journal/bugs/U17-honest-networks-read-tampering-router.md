@@ -21,3 +21,6 @@ A setting for each link would be narrower, but needs the routed link's machinery
 
 **What is left.** Nothing was tried for it. A router's error is a packet that an untrusted link made, so it needs a check of its quote at the next tap. Until then the router can be made a function with `reject`. NAT64 and changes inside tunnels each need new rules for tying.
 `Excuses.Open_U17_*` is expected to fail, for the router's error.
+
+**Review of the tests,** by a second model. The two replaced tests asked that a link change DSCP or padding unasked, which the manual says is caught. The new ones check both sides.
+We also gave and withdrew both settings on a live chain, across a new key, once with taps cut off at each change. In both runs the 20 allowed changes had no finding, and the 12 others were `modify`.
