@@ -59,7 +59,7 @@ class Claims(unittest.TestCase):
     def test_n2633_any_command_probes_a_silent_gateway(self) -> None:
         asked: list[str] = []
         silent = Gateway(self, lambda path, *_: asked.append(path) or time.sleep(30) or {})
-        code, _, _ = self.finish(lambda *_: {"acknowledged": {"note": ""}}, "acknowledge", "1.1", first=silent.url + ",")
+        code, _, _ = self.finish(lambda *_: {"acknowledged": {}}, "acknowledge", "1.1", first=silent.url + ",")
         self.assertEqual((code, asked[1:]), (0, ["signer"]))
 
     def test_none_is_said_plainly_only_of_a_whole_answer(self) -> None:
