@@ -92,11 +92,13 @@ bool ChainList::add(std::vector<Verdict> verdicts, ChainVerifier& verifier, cons
   // The next owner compares the mark's date with the note, so they must be by the same wall clock.
   const int64_t behind = clocks_.taps.empty() ? 0 : clocks_.taps.front().behind;
   const bool has_stepped = behind >= last_.behind + kLeastStepMs;
-  if (new_log || new_doubt || has_caught_up || has_stepped || verifier.must_save_checkpoint() || checkpoint_due(progress)) {
+  if (new_log || new_doubt || has_caught_up || has_stepped || verifier.must_save_checkpoint() ||
+      checkpoint_due(progress)) {
     item.checkpoint = checkpoint_ = verifier.checkpoint();
     item.checkpoint->clocks = clocks_;
-    last_ = {runtime_.now(), progress.packets, outbox_.next_sequence(), encode(checkpoint_).size(),
-             doubt_until_, behind};
+    last_ = {
+        runtime_.now(), progress.packets, outbox_.next_sequence(), encode(checkpoint_).size(), doubt_until_,
+        behind};
   }
   outbox_.add(std::move(item));
   return moved;

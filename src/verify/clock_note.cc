@@ -54,8 +54,8 @@ ClockNote::Recollection ClockNote::recall(std::span<const PlacedClock> clocks, N
   }
   const Nanos by_walls = nanos(milliseconds(now.wall - now.steady) + taker_behind);
   if (!no_later) return {.wall_offset = std::max(by_walls, least_offset)};
-  // The last clock that is left is compared with the verifiers' wall clocks, which may differ. So the ledger's
-  // can clear it, unless that has lost time itself.
+  // The last clock that is left is compared with the verifiers' wall clocks, which may differ. So the
+  // ledger's can clear it, unless that has lost time itself.
   const Nanos wall_offset = nanos(wall - earliest);
   const bool fits_ledger = least_offset <= wall_offset && least_offset >= wall_offset - kLongestToSave;
   const bool lags = left == 1 && taps.size() > 1 && now.wall != 0 && wall_offset < by_walls && !fits_ledger;

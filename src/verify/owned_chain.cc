@@ -135,8 +135,8 @@ void OwnedChain::take_saved(const SavedChain& saved) {
   mark_wall_offset_.reset();
   // The mark was saved after its own date, and after the note's.
   const Nanos dated = std::max(list_->mark().last_time / kMillisecond, list_->clocks().wall);
-  least_mark_offset_ =
-      std::clamp<Nanos>(dated, 0, kForever / 2 / kMillisecond) * kMillisecond + saved.mark_age - host_.runtime.now();
+  least_mark_offset_ = std::clamp<Nanos>(dated, 0, kForever / 2 / kMillisecond) * kMillisecond +
+                       saved.mark_age - host_.runtime.now();
   catch_up_ = CatchUp(list_->mark().wasted_seconds * kSecond);
   patient_since_ = host_.runtime.now();
   history_.forget_before(list_->checkpoint());

@@ -88,7 +88,8 @@ TEST_F(AWitness, Open_N3380_HandsOnTheLogOfAChainThatItHasLeft) {
   const std::string saved = tap->save_logs({}, 2 * kSecond);
   tap = make(2);
   tap->continue_logs(saved, {}, 2 * kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(next_start({{.key = {chain.id()}, .settings_version = 0}})), "next_start");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(next_start({{.key = {chain.id()}, .settings_version = 0}})),
+                          "next_start");
 }
 
 TEST_F(AWitness, N3402_SaysThatALogContinuesAnotherOnlyIfNoVersionLayBetween) {

@@ -249,8 +249,8 @@ TEST(Sleeps, AnIdleChainStaysCurrentWhileItSavesItsClocks) {
   EXPECT_THAT(rig.verdicts(), testing::IsEmpty());
 }
 
-// The edge server's clock steps at one of these times. Then all is down but the witness of the IDS, which drops
-// 50 packets.
+// The edge server's clock steps at one of these times. Then all is down but the witness of the IDS, which
+// drops 50 packets.
 PlayedChain::Counts findings_after_a_step(Nanos step, Nanos stepped_at, Nanos ledger_down = 0) {
   constexpr size_t kWitness = 2;
   PlayedChain chain;
@@ -273,7 +273,8 @@ PlayedChain::Counts findings_after_a_step(Nanos step, Nanos stepped_at, Nanos le
 TEST(Sleeps, N3204_AFastWallClockIsNone) {
   for (const Nanos step : {kSecond, 100 * kSecond}) {
     for (const Nanos stepped_at : {kSecond, 3 * kSecond, 7 * kSecond}) {
-      EXPECT_THAT(findings_after_a_step(step, stepped_at), testing::ElementsAre(testing::Pair("drop ids", 50)))
+      EXPECT_THAT(findings_after_a_step(step, stepped_at),
+                  testing::ElementsAre(testing::Pair("drop ids", 50)))
           << step << " " << stepped_at;
     }
   }
