@@ -54,10 +54,10 @@ class Shedder {
   struct Chain {
     Load load;  // Its tenant is valid only during a look.
     double rate = 0;
-    double peak = 0;  // Of its rate, since it last kept up.
+    double peak = 0;   // Of its rate, since it last kept up.
     double usual = 0;  // Its mean before the node's present trouble.
-    double busy = 0;  // The seconds that it takes in a second,
-    double pace = 1;  // and those of its traffic that it gets through.
+    double busy = 0;   // The seconds that it takes in a second,
+    double pace = 1;   // and those of its traffic that it gets through.
     Nanos seen_at = 0;
     Nanos shed_at = kLongAgo;
     Nanos admitted_at = kLongAgo;

@@ -241,7 +241,9 @@ class VerifierShedding : public testing::Test {
           chain.unwatched += Shedder::kLookEvery;
           chain.shadow_until = now + 3 * kSecond;
         } else {
-          const double dearness = now < chain.shadow_until ? shadow_cost : chain.backlog.empty() ? 1 : late_cost;
+          const double dearness = now < chain.shadow_until ? shadow_cost
+                                  : chain.backlog.empty()  ? 1
+                                                           : late_cost;
           chain.backlog.emplace_back(now, chain.rate * kStep * chain.cost * dearness);
         }
         for (double left = kStep / static_cast<double>(chains.size()); left > 0 && !chain.backlog.empty();) {
