@@ -23,3 +23,5 @@ So one tap of each stage is enough, and a staged chain is left to `chain check`.
 
 **Reopened** by a second model, from reading. The promise was narrowed to fit the fix. The command's help still says that it exits 1 "unless a new chain's taps are ready for its packets", and a mistyped interface at one of two instances gives exit 0. It could fail unless the operator says which instances are yet to come. No test shows what is left.
 It was found as: "`chain apply --wait` exits 0 for a chain in the kernel that its taps cannot watch."
+
+**Test of what is left.** `tests/bugs/operator/mistyped_instance_counts_as_ready.py`, which is expected to fail.
