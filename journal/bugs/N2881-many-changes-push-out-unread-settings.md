@@ -18,3 +18,6 @@ Those tests stay under that. A change that only takes taps away is never refused
 **Test.** `AChange.N2881_*` failed with room for only 32. `Commands.N2881_*` was not run without the refusal. They replace the test that was expected to fail.
 Of 240 fresh seeds of two `NetworkFaults` tests (from 770000), ten failed before and five after. Two of the five that it mended had numbered a block twice.
 Of the five that are left we read three. Each was an injection some seconds after an instance had joined at that place.
+
+**Review of the tests,** by a second model. The new tests assert what the old one did, that version 1 stays, and that a backlog of 100 changes has no gap. The simulator's bursts keep their bound of 32, so no seed has moved.
+What is left needs over 128 of the cluster's own changes to one chain, beside as many of the operator's, in one backlog of under 11 minutes.

@@ -15,3 +15,5 @@ The example in tenants.md is such a case: it gives `--seen-severity minor` for 1
 **Test.** `tests/bugs/clients/acknowledge_claims_what_does_not_hold.py`.
 
 **Fix.** It says so, and exits 1. The example is mended. The same script is now marked as fixed.
+
+**Review of the tests,** by a second model. N2633's scripted gateway now answers as a real one does, and its test asserts the same.

@@ -16,3 +16,5 @@ In the random runs, a second new path within 33 s of one with `drop tcp` did the
 **Cost.** The selectors are in that checkpoint.
 
 **Test.** `Leftovers.N3400_*` failed without the fix. The tester's script passed on the real programs (1 run).
+
+**Review of the tests,** by a second model. The new test has the cause of the deleted script's case, demands the exact findings, and is also run across a move.

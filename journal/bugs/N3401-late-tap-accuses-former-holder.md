@@ -16,3 +16,5 @@ In the random runs a paused tagger or witness did the same, and a packet that a 
 **Cost.** They are kept until the last tap has heard, within the core's caps.
 
 **Test.** `Leftovers.N3401_*` failed without the fix. Its first form, with a tap that answered and did not hear, passed without the fix. The tester's script passed on the real programs (1 run).
+
+**Review of the tests,** by a second model. The new test has the cause of the deleted script's case, demands the exact findings, and is also run across a move.

@@ -18,3 +18,5 @@ The tester saw the same on adding a function and taking it out again (1 run). We
 **Cost.** None.
 
 **Test.** `AWitness.N3402_*` failed without the fix. The tester's script passed on the real programs (1 run).
+
+**Review of the tests,** by a second model. The new test checks only what the tap says, where the deleted script checked the verdicts. That is the whole cause, and the script never failed CI, since it showed by timing.
