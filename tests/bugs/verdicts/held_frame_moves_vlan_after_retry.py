@@ -1,0 +1,47 @@
+"""A firewall with no `retag` holds a frame of VLAN 30, passes a copy that comes 4.5 s later, and frees it in VLAN 40.
+
+Some block must be unknown or tampered. Control: the copy comes after 3 s.
+"""
+
+# Open: N3440
+
+import os
+import struct
+
+from rig import CONTROL, Chain, Rig, findings, main, need, outcomes, udp
+
+RATE, SECONDS, HELD = 100, 10, 5
+KEEPALIVE = udp(4500, b"keepalive")
+
+
+def in_vlan(number, frame):
+    return frame[:12] + struct.pack("!2H", 0x8100, number) + frame[12:]
+
+
+def job():
+    chain, held = Chain("web", ["may_drop = true"]), []
+    sent, moved = in_vlan(30, KEEPALIVE), in_vlan(40, KEEPALIVE)
+
+    def firewall(frame, out):
+        if frame != sent or held:
+            return out(frame)
+        held.append(frame)
+        out(moved, HELD)
+
+    chain.at["f1"] = firewall
+    with Rig(chain) as rig:
+        rig.stream(chain, RATE, 0, SECONDS, lambda n: in_vlan(30, udp(30000 + n, os.urandom(24), ident=n)))
+        for when in (1, 4 if CONTROL else 5.5):
+            rig.later(when, rig.send, chain, sent)
+        rig.run(SECONDS + 2)
+        rows = []
+        while sum(row["packets"] for row in rows) < RATE * SECONDS + 2 and rig.now() < 60:
+            rig.run(rig.now() + 1)
+            rows = rig.verdicts(chain)
+    need(sum(row["packets"] for row in rows) >= RATE * SECONDS + 2, "some packets have no verdict")
+    need(moved in chain.delivered and sent in chain.delivered, "the two frames were not delivered")
+    print(f"blocks: {outcomes(rows)}; findings: {findings(rows)}")
+    return all(row["verdict"] == "clean" or row.get("contents") == "intact" for row in rows)
+
+
+main(job)
