@@ -1,0 +1,32 @@
+#!/usr/bin/env python3
+"""A link changes one frame's VLAN priority, and the exit's capture is cooked. That block must not be vouched for.
+
+Control: the exit is captured as Ethernet.
+"""
+# Open: N3442
+import struct
+
+from files import CONTROL, main, paced, read_pcap, tag, text, udp, verify, write_pcap
+
+VICTIM, ETHERNET, COOKED = 71, 1, 113
+
+
+def frame(n, priority=0):
+    plain = udp(n, text(n))
+    return plain[:12] + struct.pack(">HH", 0x8100, priority << 13 | 30) + plain[12:]
+
+
+def captured(whole):
+    return whole if CONTROL else struct.pack(">3H8s", 0, ETHERNET, 6, whole[6:12]) + whole[12:]
+
+
+def check():
+    tag(paced([frame(n) for n in range(1000)]))
+    left = [(time, captured(frame(n, n == VICTIM))) for n, (time, _) in enumerate(read_pcap("tagged"))]
+    write_pcap("exit", left, ETHERNET if CONTROL else COOKED)
+    done = verify(link_changes=None)
+    word = done.of_packet(VICTIM)
+    return word in ("clean", "intact"), f"its block is {word}; {done}"
+
+
+main(check)
