@@ -1,0 +1,14 @@
+# N3444: In capture files, a firewall behind a NAT can cut the end off a segment's first piece, and its block is clean.
+
+Status: open
+Class: CLEAN
+
+**Found by.** A tester (a model), on the real programs of 1b44f9ba.
+
+**How it showed.** captures.md: "A function that may drop can drop whole frames that it was given; a part of one is `modify`." The first link cut each segment in two, as an offload does, and a NAT passed the pieces.
+A firewall that may drop took 100 bytes off one first piece. Its block was clean, and `verify` exited 0 (3 runs of 3). So it was behind a normalizer, and with IPv6. A second piece is `modify`.
+It is a regression: 73ce32a2, 518afbab and 74e59a0b say `modify`. From reading, it came with e3e32705.
+
+**Cause.** We only read it. Since [N3322](N3322-normalizers-pieces.md), the short frame is matched with the piece that the NAT let out, and not with the packet. Since [N3321](N3321-short-merged-frame.md), `may_be_several` holds for any such piece, so `Reconciler::settle` gives a doubt and no finding. That doubt names the piece, which is in no block.
+
+**Test.** `tests/bugs/captures/piece_shortened_behind_nat_clean.py`.
