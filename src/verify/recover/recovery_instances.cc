@@ -75,6 +75,9 @@ bool Recovery::note_stay(Source& source, const tap::LogStart& start, Nanos since
   const Nanos listed = joined.not_before(tap_heard);
   gaps_.set_listed(source.id, listed);
   gaps_.add_first_start(source.id, since + error);
+  // A tagger whose log began late may have lost an earlier one, which nobody has read.
+  if (source.id.point == 0 && !joined.is_dated_by(tap_heard) && tap::follows_another(start.log))
+    gaps_.add_blind(source.id, {listed, since + error});
   // A later gap may be of any of its stays.
   if (lives.empty() && !unread_points_.contains(source.id.point)) source.first_listed = listed;
   gaps_.set_listed(source.id, source.first_listed);

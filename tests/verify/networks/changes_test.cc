@@ -204,6 +204,18 @@ TEST_F(AChange, H307_ThatAddsATaggerAfterAnother) {
   expect_no_gap();
 }
 
+TEST_F(AChange, N3260_ThatAddsATaggerWhichRestartsBeforeItIsRead) {
+  rig.verifier().kill();
+  rig.list(0, {0, 1});
+  rig.steer(0, {0, 1});
+  run(5);
+  rig.tap(0, 1).restart();
+  run(2);
+  rig.verifier().start();
+  run(5);
+  EXPECT_THAT(rig.finish().findings, IsEmpty());
+}
+
 TEST_F(AChange, H1122_ThatAddsATaggerAndTakesItAwayInABacklog) {
   cut_off_ids();
   run(1);
