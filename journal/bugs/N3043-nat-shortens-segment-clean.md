@@ -1,7 +1,7 @@
-# N3043: In capture files, a NAT that may drop can cut the end off a TCP segment, and its block is clean.
+# N3043: In capture files, a NAT that may drop can cut the end off a TCP segment, and its block is only unknown.
 
-Status: fixed
-Class: CLEAN
+Status: open
+Class: CAUTIOUS
 
 **Found by.** A tester (a model), on the real programs of 74e59a0b.
 
@@ -18,3 +18,6 @@ A normalizer may cut, and then drop a piece, so nothing changes for it.
 **Cost.** A block is unknown if a NAT's policy drops a part of a frame that a capture holds merged, as it already was for other functions. That is 29 of 3,600 such chains.
 
 **Test.** `MergedDeeds.N3043_*` fails without the fix. The script that first showed the bug passes.
+
+**Reopened.** It was found as a false `clean`, and that stays mended. But the finding accused honest NATs ([N3443](N3443-nat-blocked-then-resent-accused.md)), so it is undone. Telling the two apart needs to know whether another packet that entered holds the piece's bytes.
+`MergedDeeds.Open_N3043_*` demands the doubt, and is expected to fail for want of the finding.

@@ -1,6 +1,6 @@
 # N3440: A live function with no `retag` can free a held frame in any VLAN once a later copy has passed, and it reads clean.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 1b44f9ba.
@@ -13,3 +13,5 @@ The other side of it is a doubt: if the later copy enters in another VLAN and is
 **Cause.** `VlanWatch::enter` gives an entry up when a copy comes 4 s after it, though a function that may drop can hold a packet for 30 s. The copy's exit then erases the digest, and `admit` lets a frame with no entries leave in any VLAN.
 
 **Test.** `tests/bugs/verdicts/held_frame_moves_vlan_after_retry.py`. In its control the copy comes after 3 s.
+
+**Fix.** A packet of which a copy was given up stays known after its other copies have left, so a further exit is held to their VLANs. The same script is now marked as fixed. The doubt of an honest release stays.

@@ -1,6 +1,6 @@
 # N3443: In capture files, an honest NAT is accused if it blocks a segment and passes it in pieces when it is sent again.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 1b44f9ba, with a generator of honest chains that resend.
@@ -13,3 +13,6 @@ A firewall with no `nat` is accused of the shorter repeat by 73ce32a2 too, with 
 **Cause.** We only read it. A piece is tied to a copy whose rest never leaves, and `Reconciler::await_rest` sets `accuses_next` without asking whether another packet that entered holds the same bytes.
 
 **Test.** `tests/bugs/captures/nat_blocked_then_resent_accused.py`.
+
+**Fix.** The accusing half of N3043's fix is undone. A tied piece whose rest never leaves only makes its block unknown. The same script is now marked as fixed.
+The firewall with no `nat` is older, and is [N3391](N3391-shorter-repeat-accuses-firewall.md).

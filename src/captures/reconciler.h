@@ -65,7 +65,6 @@ class Reconciler {
 
     // Set if it is a frame inside the function, whose pieces are tied: a packet that it holds.
     const Original* held = nullptr;
-    bool accuses_next = false;  // The packet in the next place is a piece of it, and of nothing else.
   };
 
   // This capture and an earlier one, each with the wraps that the other does not have.

@@ -172,8 +172,6 @@ void Reconciler::settle_begun() {
 // Only a normalizer may cut. Any other function's pieces are an offload's, which lets all of them out.
 void Reconciler::await_rest(const packet::Interior::Tie& tie, const Dissected& frame) {
   if (!place_.may_drop || (place_.allowed & kNormalize) != 0) return;
-  // Segments that were sent again and then merged may seem a piece of a blocked one.
-  const bool merges = survey_.merges_segments || most_merged_ > 1;
   for (const packet::Interior::Packet* entered : tie.unfinished) {
     const std::shared_ptr<Original>& given = Given::of(*entered).original;
     if (given->cut_at == place_.point) continue;
@@ -183,19 +181,12 @@ void Reconciler::await_rest(const packet::Interior::Tie& tie, const Dissected& f
     };
     if (given->parts.empty()) await(*given);
     for (const Original::Part& part : given->parts) await(*part.of);
-    begun_.back().accuses_next =
-        tie.entered.empty() && tie.unfinished.size() == 1 && !may_be_several(*given) && !merges;
   }
 }
 
-// If the rest never left, that must not pass for a policy.
+// If the rest never left, that must not pass for a policy. Nor is it proof: the piece may be of a repeat.
 std::optional<CapturedPacket> Reconciler::settle_tied(const Begun& begun) {
   if (is_gone(*begun.original)) return std::nullopt;
-  if (begun.accuses_next && !may_have_missed(begun)) {
-    CapturedPacket& piece = *ready_[begun.place + 1 - given_];
-    piece.tie = packet::TieKind::kUnknown;
-    piece.unfinished.clear();
-  }
   CapturedPacket doubt{
       .digested = begun.held->packet.identity, .clock = begun.clock, .doubtful = true, .only_doubt = true};
   doubt.part_of = std::exchange(doubt.digested.digest, other_than(doubt.digested.digest, 0));

@@ -4,10 +4,12 @@ namespace cw::tap {
 
 void VlanWatch::enter(Bytes frame, Digest digest, Nanos time) {
   const KeptVlans::Place place = KeptVlans::Place::of(frame, packet::parse(frame));
-  Entries* known = inside_.find(digest);
-  Entries& entries = inside_.put(digest, known != nullptr ? std::move(*known) : Entries(), time);
-  while (!entries.empty() && (entries.front().since + kHeld < time || entries.size() > kMostEntries))
+  Copies* known = inside_.find(digest);
+  auto& [entries, gave_up] = inside_.put(digest, known != nullptr ? std::move(*known) : Copies(), time);
+  while (!entries.empty() && (entries.front().since + kHeld < time || entries.size() > kMostEntries)) {
+    gave_up |= entries.front().inside != 0;
     entries.erase(entries.begin());
+  }
   const auto shared = std::ranges::find_if(
       entries, [&](const Entry& entry) { return entry.place == place && time < entry.since + kSpan; });
   if (shared != entries.end()) {
@@ -21,8 +23,8 @@ bool VlanWatch::admit(Bytes frame, Tag connection, bool may_retag, Digest entere
                       Nanos time) {
   const KeptVlans::Leaving left{KeptVlans::Place::of(frame, packet::parse(frame)), connection, may_retag,
                                 time};
-  Entries* known = inside_.find(entered);
-  const std::span<Entry> entries = known != nullptr ? *known : std::span<Entry>();
+  Copies* known = inside_.find(entered);
+  const std::span<Entry> entries = known != nullptr ? known->entries : std::span<Entry>();
   const bool gains_early =
       time < learns_until_ && left.place.vlans != 0 &&
       std::ranges::all_of(entries, [](const Entry& entry) { return entry.place.vlans == 0; });
@@ -34,8 +36,8 @@ bool VlanWatch::admit(Bytes frame, Tag connection, bool may_retag, Digest entere
   });
   const KeptVlans::Place place = taken.place;
   const bool is_sure = std::ranges::count(entries, place, &Entry::place) == std::ssize(entries);
-  if (!is_piece) --taken.inside;
-  if (std::ranges::none_of(entries, &Entry::inside)) inside_.erase(entered);
+  if (!is_piece && taken.inside != 0) --taken.inside;
+  if (!known->gave_up && std::ranges::none_of(entries, &Entry::inside)) inside_.erase(entered);
   return !gains_early &&
          (is_sure ? kept_.admit(place, left) : kept_.fit(place, left) != KeptVlans::Fit::kBreaks);
 }

@@ -33,7 +33,7 @@ class VlanWatch {
   static constexpr size_t kMostEntries = 128;
 
   // Copies that enter at one place within kSpan share an entry. It is given up for a copy that comes kHeld
-  // after that, which is longer than a function may hold a packet.
+  // after that, as one that was blocked.
   static constexpr Nanos kSpan = kSecond;
   static constexpr Nanos kHeld = 4 * kSecond;
 
@@ -43,11 +43,14 @@ class VlanWatch {
     Nanos since = 0;
   };
 
-  // Of one packet, oldest first. Those with none inside stay until all have none.
-  using Entries = std::vector<Entry>;
+  // Of one packet.
+  struct Copies {
+    std::vector<Entry> entries;  // Oldest first. Those with none inside stay until all have none,
+    bool gave_up = false;        // or for good, since a function that may drop can hold a copy for longer.
+  };
 
   Nanos learns_until_;
-  packet::RecentTable<Entries> inside_{KeptVlans::kMemory};  // By digest.
+  packet::RecentTable<Copies> inside_{KeptVlans::kMemory};  // By digest.
   KeptVlans kept_;
 };
 

@@ -3,7 +3,7 @@
 
 The NAT's card cuts each segment in two, and IP ids are 0, as if with IPv6. Control: the NAT blocks nothing.
 """
-# Open: N3443
+# Fixed: N3443
 from files import CLIENT, CONTROL, MS, US, main, paced, read_pcap, tag, tcp, text, verify, write_pcap
 
 PUBLIC, SIZE, BLOCKED = bytes([203, 0, 113, 5]), 1000, 100

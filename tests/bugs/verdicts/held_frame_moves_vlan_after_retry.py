@@ -3,7 +3,7 @@
 Some block must be unknown or tampered. Control: the copy comes after 3 s.
 """
 
-# Open: N3440
+# Fixed: N3440
 
 import os
 import struct

@@ -1,0 +1,10 @@
+# N3391: In capture files, an honest firewall is accused if it blocks a segment and passes a shorter repeat, with IPv6 or IP ids of 0.
+
+Status: open
+Class: WRONG
+
+**Found by.** A tester (a model), beside [N3443](N3443-nat-blocked-then-resent-accused.md), on the real programs of 73ce32a2.
+
+**Cause.** Not traced. The repeat seems to be taken for a piece of the blocked segment, whose rest never leaves.
+
+**Test.** None yet. The tester's script has only the NAT.
