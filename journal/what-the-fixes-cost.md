@@ -33,3 +33,18 @@ At `f6617cd` they gave 15,800 (15,500 to 16,400), against 28,900 (28,600 to 30,2
 At `a553c74` they gave 16,500 (16,300 to 17,200), against 30,700 (29,200 to 30,900). Timely coverage was 99.76% or more, and 99.42% by chain, against 100% for both. No run had a wrong verdict or lost a packet.
 
 On the same kind of machine, 222 of the kernel programs' 235 tests passed at `a553c74`, and the other 13 skipped themselves. Linux 6.1 was not tried, since the round has no virtual machines ([K54](bugs/K54-kernels-not-tried.md)).
+
+## Against 27175e74
+
+`bench cluster --attach kernel --rate 84000 --chains 134 --servers 20 --seconds 10`, in turns on a 32-core AMD EPYC VM with Linux 6.18.44 that ran nothing else. These are all the runs. Those of `a060656f` without repeats also had `--against-untapped`.
+
+| | `27175e74` | `a060656f` |
+|---|---|---|
+| Covered packets/s a core | 35,999, 32,490, 34,241 | **0**, 26,977, 26,244 |
+| Cores | 2.35, 2.60, 2.47 | 4.56, 3.13, 3.22 |
+| Timely coverage | 99.99, 99.98, 100% | **0**, 99.88, 99.99% |
+| With `--repeats 0.01`: covered packets/s a core | 25,258, 27,549, 27,381 | **699**, 22,745, 19,687 |
+| Timely coverage | 94.5, 97.7, 99.5% | **3.4**, 98.7, 97.4% |
+
+The first round of `a060656f` went wrong throughout ([N3302](bugs/N3302-one-round-of-benchmarks-was-wrong.md)). No other run had a wrong verdict, and none lost a packet.
+By the other two, **a typical server covers about 22% fewer packets a core.** Which fixes cost that was not traced. The host made the CPUs wait 21 s in all in the last round of `a060656f`, 7 s in its first, and under 2 s in each of the others.

@@ -14,3 +14,5 @@ The start of a flood can still make others late (K85).
 
 **Measured after N2920's fix,** in three alternating runs on a quiet EPYC of 32 cores. In `bench overload --rate 200000` the neighbours kept 100, 99.97 and 100% at 3b8048b8, against 86.6, 95.8 and 91.7% at 518afbab. No run had a wrong verdict or a lost packet.
 A typical server covered 26,960 to 27,499 packets/s a core, against 24,594 to 28,518. N3080's fix came after these runs. The entry stays open while its test still fails.
+
+At a060656f two runs on such a machine kept 97.7 and 99.87%, so the target is still missed at times. The third was in the round of [N3302](N3302-one-round-of-benchmarks-was-wrong.md).

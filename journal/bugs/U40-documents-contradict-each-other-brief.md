@@ -28,6 +28,6 @@ The second reading found five more, which are mended:
 - The page on deploying let any function change Ethernet headers, though VLAN tags need `retag`.
 - The page on security listed all that happens in an overload or a change of settings as not detected.
 
-**What is left.** `bench cluster --against-untapped` makes the check against the whole machine's CPU, but needs a machine that runs nothing else. The manual has no such figure for any of the three reference servers.
+**What is left.** `bench cluster --against-untapped` makes the check against the whole machine's CPU, but needs a machine that runs nothing else. The manual now has two such runs for each of the three reference servers. On a typical one the whole machine uses about a quarter more than the processes and programs account for.
 
 **Test.** None. Only reading shows it.

@@ -1,0 +1,27 @@
+# N3302: For five minutes on one fresh machine, the lab's checker rejected many verdicts in every benchmark, and nobody knows whether the product or the lab was wrong.
+
+Status: open
+Class: WRONG
+
+**Found by.** A developer (a model), in the first of three rounds of [the last benchmarks](../../docs/performance.md) at a060656f, on a VM of 32 cores that ran nothing else.
+
+**How it showed.** Five new clusters in a row failed, from about 8 to 13 minutes after the builds began. The next two rounds had no wrong verdict. Nor had three rounds of 27175e74, of which one ran just before and one just after.
+
+| | `block_skipped` | `packet_count` | `policy_count` | `false_clean` | `false_tampered` | Timely coverage |
+|---|---|---|---|---|---|---|
+| Typical servers | 1,118,457 | 10,471 | 0 | 23 | 13 | 0% |
+| With repeats | 16,731 | 18,218 | 16 | 2 | 1 | 3.4% |
+| A busy server | 59,608 | 30,089 | 703 | 10 | 10 | 7.2% |
+| Quiet servers | 2,198 | 1,053 | 5 | 0 | 0 | 4.9% |
+| Overload | 3,307 | 9,417 | 13 | 4 | 4 | 0.2% |
+
+No packet was lost. The checker's examples and the nodes' logs were not kept, and the machine is gone.
+
+**Cause.** Not traced. It outlived the processes, so it lay in the machine's state or the time. The checker finds a packet's block by its dates, so verdicts whose dates are off from the lab's clock would look so.
+The lab reads the wall clock once, so steps of that clock would do it, but none was seen or ruled out. Nor is a fault in the recent changes to dating.
+
+**Tried.** A low uptime alone does not do it. In a time namespace whose clocks read 550 s, one small run in the kernel and one inline were right.
+
+**Next.** Run the first round on a fresh machine again, keep `examples`, and log the wall clock against the boot clock.
+
+**Test.** None, since we cannot make it happen.
