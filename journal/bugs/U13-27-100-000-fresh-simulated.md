@@ -1,4 +1,4 @@
-# U13: About one fresh simulated seed in 15,000 fails the audit, by doubting too much or by miscounting a deed beside a tap's fault.
+# U13: About one fresh simulated seed in 5,000 fails the audit, mostly by doubting too much or by leaving a deed untold.
 
 Status: open
 Class: WRONG
@@ -42,3 +42,18 @@ None has a harmed block vouched for, or a finding on an untouched connection. On
 **Test.** `Simulations.Open_U13_*`.
 
 **Review of the audit,** by a second model. It is stricter: without a NAT, a harmed lookalike now excuses doubt only in its own connection. No pinned seed was removed.
+
+**The last sweep,** by a developer (a model): 27,500 seeds from 82200000000, all on a060656f, in 24 minutes of six shared cores. The 100,000 did not fit. Seven broke the audit, and none had a harmed block vouched for or a finding on an untouched connection.
+All but the last fail on 73ce32a2 too. Those six were not traced.
+
+| Seed | What |
+|---|---|
+| 82200002993 | An injection gets no finding, 4 s after a witness's restart. |
+| 82200009842 | A stray with a finding is dated 44 ms before a time up to which readers had been told that the chain was complete. |
+| 82200012256 | A reroute gets no finding of its own, 16 ms after an altered copy in its connection. |
+| 82200014031 | `no_evidence`, in a connection with many deeds among copies |
+| 82200017762 | `identical_copies`, though no copy was harmed |
+| 82200022943 | A drop gets no finding. |
+| 82200026416 | A true finding is in the wrong block: [N3283](N3283-altered-retry-told-in-blocked-copys-block.md). |
+
+One of 3,000 on earlier code failed too, 81100000812: an injection is excused 4 s after a power cut.

@@ -274,7 +274,8 @@ void Counter::expire_kept(Copies& copies, Limits limits, Tick& tick) {
       fate = copies.suspicion;
       if (due >= copies.must) {
         give_clue(copies, due, tick);
-      } else if (copies.must < copies.size() && copies.holds_detour() && give_clue(copies, due, tick)) {
+      } else if (copies.must < copies.size() && copies.entries[copies.must].lo > copies.suspect_until &&
+                 copies.holds_detour() && give_clue(copies, due, tick)) {
         copies.detour.reset();  // The exit that it took was a later copy's.
       }
     } else if (rules_.owes(entry.lo, entry.hi)) {

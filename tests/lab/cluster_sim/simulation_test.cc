@@ -57,9 +57,15 @@ TEST_F(Simulations, U3_EndNoRangeInABlockThatTheLastOwnerVouchedFor) {
   EXPECT_THAT(simulate(73100029959).violations, IsEmpty());
 }
 
+TEST_F(Simulations, N3283_TellAnAlteredRetryInNoBlockOfACopyThatWasBlockedBefore) {
+  EXPECT_THAT(simulate(82200026416).violations, IsEmpty());
+}
+
 // A change in the nodes' messages may move any one seed's story, so each of these has all that are known.
-constexpr std::array<uint64_t, 5> kDoubting{73100014022, 73100027203, 74200006013, 73100023783, 73100032461};
-constexpr std::array<uint64_t, 3> kMiscounting{74200001486, 73100024990, 73100047398};
+constexpr std::array<uint64_t, 7> kDoubting{73100014022, 73100027203, 74200006013, 73100023783,
+                                            73100032461, 82200014031, 82200017762};
+constexpr std::array<uint64_t, 6> kMiscounting{74200001486, 73100024990, 73100047398,
+                                               81100000812, 82200002993, 82200012256};
 
 bool keeps_promises(uint64_t seed) { return simulate(seed).violations.empty(); }
 
