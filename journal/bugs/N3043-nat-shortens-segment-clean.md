@@ -21,3 +21,5 @@ A normalizer may cut, and then drop a piece, so nothing changes for it.
 
 **Reopened.** It was found as a false `clean`, and that stays mended. But the finding accused honest NATs ([N3443](N3443-nat-blocked-then-resent-accused.md)), so it is undone. Telling the two apart needs to know whether another packet that entered holds the piece's bytes.
 `MergedDeeds.Open_N3043_*` demands the doubt, and is expected to fail for want of the finding.
+
+**Review of the tests,** by a second model. The finding is still demanded, as a failure that is expected, and the block must be unknown. The entry is open again, so nothing is hidden.

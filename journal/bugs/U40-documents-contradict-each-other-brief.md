@@ -1,6 +1,6 @@
-# U40: The manual gives no server's cost as checked against the whole machine's CPU, which the requirements ask for.
+# U40: The manual said less than the requirements promise, or contradicted itself, in some places.
 
-Status: open
+Status: fixed
 Class: OTHER
 
 **Found by.** A model that listed what the documents and tests of 27175e74 admit. What follows is from its list, and is not our own run.
@@ -28,6 +28,6 @@ The second reading found five more, which are mended:
 - The page on deploying let any function change Ethernet headers, though VLAN tags need `retag`.
 - The page on security listed all that happens in an overload or a change of settings as not detected.
 
-**What is left.** `bench cluster --against-untapped` makes the check against the whole machine's CPU, but needs a machine that runs nothing else. The manual now has two such runs for each of the three reference servers. On a typical one the whole machine uses about a quarter more than the processes and programs account for.
+**The last part.** `bench cluster --against-untapped` makes the check against the whole machine's CPU, but needs a machine that runs nothing else. The manual now has two such runs for each of the three reference servers. On a typical one the whole machine uses about a quarter more than the processes and programs account for.
 
 **Test.** None. Only reading shows it.
