@@ -1,6 +1,6 @@
 # N3444: In capture files, a firewall behind a NAT can cut the end off a segment's first piece, and its block is clean.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 1b44f9ba.
@@ -12,3 +12,7 @@ It is a regression: 73ce32a2, 518afbab and 74e59a0b say `modify`. From reading, 
 **Cause.** We only read it. Since [N3322](N3322-normalizers-pieces.md), the short frame is matched with the piece that the NAT let out, and not with the packet. Since [N3321](N3321-short-merged-frame.md), `may_be_several` holds for any such piece, so `Reconciler::settle` gives a doubt and no finding. That doubt names the piece, which is in no block.
 
 **Test.** `tests/bugs/captures/piece_shortened_behind_nat_clean.py`.
+
+**Fix.** A doubt about a piece is now one about each packet that it holds a part of. The same script is now marked as fixed. No tester has tried this fix.
+
+**Cost.** The block is unknown, where 73ce32a2 said `modify`. That is N3321's cost, since such a piece may have been several frames. One set entry for each piece of an open block, which we did not time.

@@ -1,6 +1,6 @@
 # N3445: In capture files, a link behind a normalizer or NAT can change the VLAN or DSCP of a segment's first piece, and its block is clean.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 1b44f9ba.
@@ -13,3 +13,5 @@ For that tag or DSCP it is a regression: 73ce32a2, 518afbab and 74e59a0b say unk
 Since [N3322](N3322-normalizers-pieces.md)'s fix, in e3e32705, every frame that leaves a normalizer goes that way.
 
 **Test.** `tests/bugs/captures/piece_moved_behind_normalizer_clean.py`.
+
+**Fix.** That of [N3444](N3444-piece-shortened-behind-nat-clean.md). The same script is now marked as fixed.

@@ -65,6 +65,7 @@ void CaptureStage::log(const Aligner::Placed& placed) {
   const Nanos clock = placed.packet.clock;
   // The bounds that were lowered for the packets before it would excuse this one too. Left out, it is a drop.
   const bool too_late = placed.held && *placed.due <= excused_until_;
+  doubts_.note_piece(placed.packet);
   if (placed.packet.doubtful || too_late) doubts_.add(placed);
   if (placed.unsure) doubts_.add(placed, Reason::kIdenticalCopies);
   if (placed.slipped_since)

@@ -1,6 +1,7 @@
 #include "captures/doubts.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 namespace cw::verify {
 namespace {
@@ -34,20 +35,41 @@ void Doubts::add(const Aligner::Placed& placed, Reason reason) {
   if (packet.fixed_contents != 0) add(packet.fixed_contents, doubt);
 }
 
-// A packet is placed only once the entry has been read that far, so a digest of no open block is done with.
-void Doubts::add(Digest doubtful, Doubt doubt) {
-  if (digests_.size() >= 2 * kept_digests_ + kLeastKept) {
-    boost::unordered_flat_map<Digest, Doubt> kept;
-    for (const auto& [block, sent] : sent_) {
-      for (const Digest name : sent.names) {
-        if (const auto found = digests_.find(name); found != digests_.end()) kept.insert(*found);
-      }
-    }
-    digests_ = std::move(kept);
-    kept_digests_ = digests_.size();
+void Doubts::note_piece(const CapturedPacket& piece) {
+  for (const Digest whole : piece.unfinished) {
+    forget_settled();
+    pieces_.emplace(piece.digested.digest, whole);
+    if (const auto found = digests_.find(piece.digested.digest); found != digests_.end())
+      add(whole, found->second);
   }
-  Doubt& kept = digests_[doubtful];
-  if (doubt.until > kept.until) kept = doubt;
+}
+
+void Doubts::add(Digest doubtful, Doubt doubt) {
+  forget_settled();
+  for (std::vector<Digest> reached{doubtful}; !reached.empty();) {
+    const Digest digest = reached.back();
+    reached.pop_back();
+    Doubt& kept = digests_[digest];
+    if (doubt.until <= kept.until) continue;
+    kept = doubt;
+    for (auto at = pieces_.lower_bound({digest, 0}); at != pieces_.end() && at->first == digest; ++at)
+      reached.push_back(at->second);
+  }
+}
+
+// A packet is placed only once the entry has been read that far, so a digest of no open block is done with.
+void Doubts::forget_settled() {
+  if (digests_.size() + pieces_.size() < 2 * kept_digests_ + kLeastKept) return;
+  boost::unordered_flat_set<Digest> open;
+  for (const auto& [block, sent] : sent_) open.insert(sent.names.begin(), sent.names.end());
+  for (size_t before = 0; std::exchange(before, open.size()) != open.size();) {
+    for (const auto& [piece, whole] : pieces_) {
+      if (open.contains(whole)) open.insert(piece);
+    }
+  }
+  std::erase_if(pieces_, [&](const auto& each) { return !open.contains(each.second); });
+  erase_if(digests_, [&](const auto& each) { return !open.contains(each.first); });
+  kept_digests_ = digests_.size() + pieces_.size();
 }
 
 bool Doubts::overlap(const Spells& spells, const Verdict& verdict) const {

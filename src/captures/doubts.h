@@ -30,6 +30,9 @@ class Doubts {
   // A doubtful packet at a later point. So are its copies that were sent before it.
   void add(const Aligner::Placed& placed, Reason reason = Reason::kNotCaptured);
 
+  // A piece is in no block, so a doubt about it is one about the packets that it holds a part of.
+  void note_piece(const CapturedPacket& piece);
+
   // No capture shows what entered this hop. So nothing is missing or altered there for sure, and a packet is
   // extra only if `shows_time`: if it came when nothing was sent.
   void lack_entries(std::string hop, bool shows_time) {
@@ -58,6 +61,7 @@ class Doubts {
   };
 
   void add(Digest doubtful, Doubt doubt);
+  void forget_settled();
   std::optional<Cause> take_cause(const Verdict& verdict);
   bool overlap(const Spells& spells, const Verdict& verdict) const;
 
@@ -65,7 +69,8 @@ class Doubts {
   boost::unordered_flat_map<BlockMap::Block, Sent> sent_;  // The blocks that await verdicts.
   boost::unordered_flat_map<Digest, Doubt> digests_;
   size_t kept_digests_ = 0;
-  Spells strangers_;  // When doubtful packets passed that the entry does not have.
+  std::set<std::pair<Digest, Digest>> pieces_;  // Each with a packet that it is a piece of.
+  Spells strangers_;                            // When doubtful packets passed that the entry does not have.
   std::map<Cause, Spells> spells_;
   std::optional<std::string> unentered_;
   bool shows_time_ = false;

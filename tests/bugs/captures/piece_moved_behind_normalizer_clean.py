@@ -3,7 +3,7 @@
 
 Its block must not be vouched for. Control: it moves a second piece.
 """
-# Open: N3445
+# Fixed: N3445
 from files import CONTROL, US, main, paced, read_pcap, tag, tcp, text, verify, write_pcap
 
 SIZE, HALF, VICTIM, TAG = 1000, 500, 100, bytes.fromhex("8100 0009")

@@ -3,7 +3,7 @@
 
 Its block must not be vouched for. Control: it takes them off a second piece.
 """
-# Open: N3444
+# Fixed: N3444
 from files import CLIENT, CONTROL, US, main, paced, read_pcap, tag, tcp, text, verify, write_pcap
 
 PUBLIC, SIZE, HALF, VICTIM = bytes([203, 0, 113, 5]), 1000, 500, 100
