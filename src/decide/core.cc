@@ -99,10 +99,8 @@ size_t Core::told_bytes() const { return state_->told_bytes(); }
 void Core::end_path(Nanos time) { state_->path_ends = time; }
 Late Core::lost() const { return state_->lost(); }
 void Core::add_lost(const Late& late) { state_->add_lost(late); }
-Late Core::held(std::span<const int> hops, bool with_unlogged) const {
-  return state_->held(hops, with_unlogged);
-}
-void Core::add_held(int hop, const Late& late, Cause cause) { state_->add_held(hop, late, cause); }
+Late Core::held(std::span<const int> hops) const { return state_->held(hops); }
+void Core::add_held(int hop, const Late& late) { state_->add_held(hop, late); }
 void Core::forget_told() { state_->forget_told(); }
 void Core::rename(const std::function<void(Names&)>& rename) { state_->rename(rename); }
 

@@ -84,15 +84,15 @@ class Core {
   size_t told_bytes() const;
   void forget_told();
 
-  // The gaps from then on last to the end, and only stand for a change of path. They hide no packet's name.
+  // What may still come out of a hop at that time is kept for the next core, however long this one runs on.
   void end_path(Nanos time);
   // The packets that were proven missing, and may yet turn up. The core of the next path takes them, so that
   // none is counted again at any of its hops.
   Late lost() const;
   void add_lost(const Late& late);
-  // The same of those that the function of these hops may hold under `may_drop`.
-  Late held(std::span<const int> hops, bool with_unlogged) const;
-  void add_held(int hop, const Late& late, Cause cause);
+  // The same of those that the function of these hops may hold under `may_drop`. It takes only names.
+  Late held(std::span<const int> hops) const;
+  void add_held(int hop, const Late& late);
 
   // All that has been taken in, with times relative to now(). It names no other sighting. A core that loads
   // it, and is given each source's sightings from taken() on and the gaps past now(), puts out what this one

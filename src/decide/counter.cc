@@ -568,9 +568,9 @@ void Counter::expect(const Copies& copies, Nanos by, bool is_watched, Nanos now)
   expected_.add(name_of(copies.names), by, now);
 }
 
-void Counter::expect_any(Nanos until, Unlogged& above, bool hides_names) {
+void Counter::expect_any(Nanos until, Unlogged& above) {
   extend(opaque_until_, until + kStallLimit);
-  if (!rules_.may_drop || !hides_names) return;
+  if (!rules_.may_drop) return;
   for (Unlogged* each : {&unlogged_, &above}) each->keep_until(until + kLateLimit);
   if (until + kLateLimit > forgot_until_) forgot_cause_ = lanes_.front().shadow.cause();
   forget_until(until + kLateLimit, !is_one_to_one());

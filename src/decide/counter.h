@@ -84,7 +84,7 @@ class Counter {
   // pass on.
   void expect(const Copies& copies, Nanos by, bool is_watched, Nanos now);
   // Packets that are not known may have entered unlogged until then. They are among those of the link above.
-  void expect_any(Nanos until, Unlogged& above, bool hides_names);
+  void expect_any(Nanos until, Unlogged& above);
   Unlogged& unlogged() { return unlogged_; }
   bool may_pass_on(const Sighting& packet) const;
 
@@ -153,9 +153,9 @@ class Counter {
 
   // As in Core.
   Late lost() const;
-  Late held(bool with_unlogged) const;
+  Late held() const;
   void add_lost(const Late& late, Nanos now);
-  void add_held(const Late& late, Cause cause, Nanos now);
+  void add_held(const Late& late, Nanos now);
 
   bool is_branched() const { return is_branched_; }
   bool may_drop() const { return rules_.may_drop; }

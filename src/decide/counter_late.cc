@@ -31,7 +31,7 @@ Late Counter::lost() const {
   return late;
 }
 
-Late Counter::held(bool with_unlogged) const {
+Late Counter::held() const {
   Late late;
   const auto add = [&](uint64_t name, Nanos entered) {
     late.named.push_back({name, entered + kBlockedKept});
@@ -44,7 +44,7 @@ Late Counter::held(bool with_unlogged) const {
       for (uint32_t i = copies.may; i < copies.size(); ++i) add(name_of(copies.names), copies.entries[i].hi);
     }
   }
-  late.any_until = std::max(forgotten_.until(), with_unlogged ? forgot_until_ : kLongAgo);
+  late.any_until = forgotten_.until();
   if (!rules_.may_drop) late.any_until = std::min(late.any_until, holds_until_);
   return late;
 }
@@ -55,14 +55,9 @@ void Counter::add_lost(const Late& late, Nanos now) {
 }
 
 // How they entered is not known, so each is a doubt as it leaves.
-void Counter::add_held(const Late& late, Cause cause, Nanos now) {
-  for (const auto& [name, until] : late.named) {
+void Counter::add_held(const Late& late, Nanos now) {
+  for (const auto& [name, until] : late.named)
     held_.add(name, until - kBlockedKept, now).worsen({0, Health::kSpoilt});
-    holds_until_ = std::max(holds_until_, until);
-  }
-  holds_until_ = std::max(holds_until_, late.any_until);
-  forget_until(late.any_until, true);
-  forgot_cause_ = cause;
 }
 
 void Counter::forget_until(Nanos until, bool is_any_number) {

@@ -352,8 +352,7 @@ void Core::State::warn_function_below(int link, Counter& counter) {
     if (function.entry_gap_end() < unread) continue;
     blind.push_back(&function);
     if (counter.shadow_until() >= unread)
-      function.expect_any(std::max(function.entry_gap_end(), unread) + kStallLimit, counter.unlogged(),
-                          now < path_ends);
+      function.expect_any(std::max(function.entry_gap_end(), unread) + kStallLimit, counter.unlogged());
   }
   if (blind.empty()) return;
   const bool is_watched = has_siblings(hop + 1);
@@ -485,17 +484,17 @@ void Core::State::add_lost(const Late& late) {
   for (auto& [where, counter] : counters_) counter.add_lost(late, now);
 }
 
-Late Core::State::held(std::span<const int> hops, bool with_unlogged) const {
+Late Core::State::held(std::span<const int> hops) const {
   Late late;
   for (const auto& [where, counter] : counters_) {
-    if (std::ranges::count(hops, where.first) > 0) late.merge(counter.held(with_unlogged));
+    if (std::ranges::count(hops, where.first) > 0) late.merge(counter.held());
   }
   return late;
 }
 
-void Core::State::add_held(int hop, const Late& late, Cause cause) {
+void Core::State::add_held(int hop, const Late& late) {
   for (auto& [where, counter] : counters_) {
-    if (where.first == hop) counter.add_held(late, cause, now);
+    if (where.first == hop) counter.add_held(late, now);
   }
 }
 

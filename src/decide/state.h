@@ -30,8 +30,8 @@ class Core::State {
   void forget_told() { teller_.forget(now, 0); }
   Late lost() const;
   void add_lost(const Late& late);
-  Late held(std::span<const int> hops, bool with_unlogged) const;
-  void add_held(int hop, const Late& late, Cause cause);
+  Late held(std::span<const int> hops) const;
+  void add_held(int hop, const Late& late);
   void rename(const std::function<void(Names&)>& rename);
 
   // Saves only so many recalled packets of each list, and so many halves.

@@ -16,20 +16,13 @@ uint64_t print_of_key(const pb::Chain& chain) {
   return key ? packet::Digester(*key).digest_of({}) | 1 : 0;
 }
 
-// Those of its legs that may drop, or the others.
-std::vector<int> hops_of(const pb::Chain& chain, const pb::Function& function, bool may_drop) {
+std::vector<int> hops_of(const pb::Chain& chain, const pb::Function* function) {
   std::vector<int> hops;
   for (int hop = 1; const Leg& leg : legs_of(chain)) {
-    if (&chain.functions(leg.function) == &function && leg.may_drop == may_drop) hops.push_back(hop);
+    if (&chain.functions(leg.function) == function) hops.push_back(hop);
     hop += 2;
   }
   return hops;
-}
-
-bool may_still_drop(const pb::Function& function, const Leftovers::Part& part) {
-  const std::vector<std::string> selectors = selectors_for(function, kDrop);
-  const auto stays = [&](const std::string& each) { return std::ranges::count(selectors, each) > 0; };
-  return !part.selectors.empty() && std::ranges::all_of(part.selectors, stays);
 }
 
 const pb::Function* holder_of(const Leftovers::Part& part, const pb::Chain& chain) {
@@ -49,10 +42,11 @@ Leftovers Leftovers::of(const decide::Core& core, const recover::Recovery& recov
   const auto length = [&](Nanos until) {
     return tap::ceil_to(std::clamp(until, end, end + kLongest) - end, kMillisecond);
   };
-  const auto add = [&](Part part, decide::Late late, size_t most) {
+  const auto add = [&](Part part, decide::Late late) {
     late = recovery.by_next_key(std::move(late));
-    late.shed(most);
-    part.any_for = length(late.any_until);
+    late.shed(kMostNames);
+    // For a function that would excuse the forgery of packets which it could never drop.
+    if (part.function.empty()) part.any_for = length(late.any_until);
     for (const auto& [name, until] : late.named) {
       if (until <= end) continue;
       part.names.push_back(name);
@@ -60,16 +54,9 @@ Leftovers Leftovers::of(const decide::Core& core, const recover::Recovery& recov
     }
     if (part.any_for > 0 || !part.names.empty()) all.parts.push_back(std::move(part));
   };
-  add({}, core.lost(), kMostNames);
-  // Only its witness could tie a packet that a function rewrites, and that begins anew.
-  for (const pb::Function& function : chain.functions()) {
-    for (const bool may_drop : {false, true}) {
-      Part part{function.name(), function.witness().node()};
-      if (may_drop && !function.may_drop()) part.selectors = selectors_for(function, kDrop);
-      add(std::move(part), core.held(hops_of(chain, function, may_drop), true),
-          (permissions_of(function) & kRewrites) != 0 ? 0 : kMostNames);
-    }
-  }
+  add({}, core.lost());
+  for (const pb::Function& function : chain.functions())
+    add({function.name(), function.witness().node()}, core.held(hops_of(chain, &function)));
   return all.parts.empty() ? Leftovers() : all;
 }
 
@@ -83,14 +70,7 @@ void Leftovers::give(decide::Core& core, const pb::Chain& first_settings) const 
       core.add_lost(late);
       continue;
     }
-    const pb::Function* holder = holder_of(part, first_settings);
-    for (const bool may_drop : {true, false}) {
-      if (holder == nullptr || (!may_drop && may_still_drop(*holder, part))) break;
-      for (const int hop : hops_of(first_settings, *holder, may_drop)) {
-        const recover::Cause cause{{static_cast<uint8_t>(hop)}, Reason::kSettingsChanged};
-        core.add_held(hop, late, cause.packed());
-      }
-    }
+    for (const int hop : hops_of(first_settings, holder_of(part, first_settings))) core.add_held(hop, late);
   }
 }
 
@@ -100,8 +80,6 @@ void Leftovers::write(Writer& out) const {
   for (const Part& part : parts) {
     out.text(part.function);
     out.text(part.witness);
-    out.varint(part.selectors.size());
-    for (const std::string& selector : part.selectors) out.text(selector);
     for (const Nanos time : {part.named_for, part.any_for}) out.varint(time / kMillisecond);
     out.varint(part.names.size());
     for (const uint64_t name : part.names) out.varint(name);
@@ -113,8 +91,6 @@ Leftovers Leftovers::read(Reader& in) {
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
     Part& part = all.parts.emplace_back(std::string(in.text()));
     part.witness = in.text();
-    part.selectors.resize(in.count());
-    for (std::string& selector : part.selectors) selector = in.text();
     for (Nanos* time : {&part.named_for, &part.any_for})
       *time = static_cast<Nanos>(std::min<uint64_t>(in.varint(), kLongest / kMillisecond)) * kMillisecond;
     part.names.resize(in.count());

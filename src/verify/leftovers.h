@@ -14,9 +14,8 @@ namespace cw::verify {
 // blocked. One that comes out under the next path is not counted again, and accuses no honest function.
 struct Leftovers {
   struct Part {
-    std::string function;                // That holds them. Empty for the missing ones.
-    std::string witness;                 // Its node, by which a function that has been renamed is known.
-    std::vector<std::string> selectors;  // If any, each of those packets fits one.
+    std::string function;  // That holds them. Empty for the missing ones.
+    std::string witness;   // Its node, by which a function that has been renamed is known.
     std::vector<uint64_t> names;
     // From the end of the path, in whole milliseconds: how long those may come out, and how long any other.
     Nanos named_for = 0;

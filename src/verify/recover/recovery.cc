@@ -431,7 +431,7 @@ Renamer::Way Recovery::find_way(const Source& source, decide::Core& core) {
 void Recovery::rename(const Renamer::Keys& keys, decide::Core& core) {
   std::vector<Nanos> holds_unnamed(may_drop_.size(), kLongAgo);  // Until then, by the point above a function.
   for (int hop = 1; hop + 1 < std::ssize(may_drop_); hop += 2) {
-    decide::Late held = renamer_.by_next_key(core.held({&hop, 1}, false));
+    decide::Late held = renamer_.by_next_key(core.held({&hop, 1}));
     if (renamer_.next_key() == renamer_.key()) held.shed(0);
     holds_unnamed[hop] = held.any_until;
   }

@@ -1,4 +1,6 @@
 // A hop holds packets from before a change, and those excuse nothing else.
+#include <gtest/gtest-spi.h>
+
 #include "tests/verify/verdicts/played_chain.h"
 
 namespace cw::lab {
@@ -169,13 +171,21 @@ TEST_P(Leftovers, N3104_OneMayLeaveAfterMayDropAndTwoPaths) {
   EXPECT_EQ(findings(), (Counts{{"inject firewall", 1}}));
 }
 
-TEST_P(Leftovers, N3104_OneWhoseNameIsGoneIsADoubtForItsTime) {
-  hold(kFirewall, 1, {30});
-  new_key(3);
+TEST(ANarrowerDrop, Open_N3104_AccusesNoPacketThatWasBlockedBeforeANewKey) {
+  Story story;
+  story.hold(kFirewall, 1, {30});
+  story.new_key(3);
+  story.permit(5, false, {"drop tcp"});
+  const Counts findings = story.findings();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(findings, IsEmpty()), "findings");
+}
+
+TEST_P(Leftovers, N3460_ADropThatComesAndGoesExcusesNoOtherPacket) {
+  permit(0.5, false);
   permit(5, false, {"drop tcp"});
-  permit(20, false);
-  forge(kFirewall, 48);
-  EXPECT_EQ(findings(), (Counts{{"inject firewall", 1}}));
+  permit(10, false);
+  for (const double time : {18, 28, 36}) forge(kFirewall, time);
+  EXPECT_EQ(findings(), (Counts{{"inject firewall", 3}}));
 }
 
 TEST_P(Leftovers, N3400_ANarrowDropExcusesNoOtherPacketUnderLaterPaths) {
