@@ -1,6 +1,6 @@
-# N3104: A packet that entered under `may_drop` reads `inject` if that is narrowed while it is held, or is withdrawn before a new path.
+# N3104: If `may_drop` is narrowed or ends with a new path, a held packet reads `inject` when it is not among the last 1,024 blocked, was blocked before a new key or unlogged, or leaves rewritten.
 
-Status: fixed
+Status: open
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 96a17949.
@@ -13,8 +13,11 @@ All ten were told as injected (3 runs of 3). So they were if it was withdrawn, a
 
 **Fix.** That checkpoint also has what each function had blocked, by the function's name or else its witness: [what-a-hop-still-holds.md](../what-a-hop-still-holds.md).
 
-**Cost.** Up to 9 KB a function in that checkpoint. A held packet that comes out is a doubt. If names are missing, so is any new packet of that function, for the rest of their 33 s.
+**Cost.** Up to 9 KB a function in that checkpoint. A held packet that comes out is a doubt.
 
 **Test.** `Leftovers.N3104_*` failed without the fix. The tester's script passed on the real programs (1 run).
 
 **Review of the tests,** by a second model. The new test has the deleted script's steps with fewer packets or as many, demands the exact findings, and is also run across a move.
+
+**What is left.** We first excused any new packet of a function that lacked names. That hid forgeries (N3400, N3460), and was undone. The excuse would have to cover only packets that fit the old selectors.
+`ANarrowerDrop.Open_N3104_*` shows the case of a new key. The others are from reading.

@@ -13,7 +13,9 @@ In the random runs, a second new path within 33 s of one with `drop tcp` did the
 
 **Fix.** The legs that may drop hand theirs on with their selectors. While the function keeps those selectors, only its legs that may drop take them.
 
-**Cost.** The selectors are in that checkpoint.
+That left N3460, whose fix replaced it.
+
+**Cost.** None is left.
 
 **Test.** `Leftovers.N3400_*` failed without the fix. The tester's script passed on the real programs (1 run).
 

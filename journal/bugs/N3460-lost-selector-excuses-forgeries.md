@@ -1,6 +1,6 @@
 # N3460: A function that loses one of its `drop` selectors can forge any packet for up to 33 s and get no finding.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 1b44f9ba, in [the last check of the promises](../last-promise-check.md).
@@ -22,4 +22,8 @@ Two random histories seem to show it too, where `may_drop` ended within 33 s of 
 `may_still_drop` in verify/leftovers.cc keeps that to the legs that may drop only if every old selector stays. Otherwise all of the function's legs get it, whatever the old selectors fitted.
 73ce32a2 handed nothing on, so it accused the packets that the function really held (10 of 10), which is N3104.
 
-**Test.** `tests/finds/history/lost_selector_excuses_forgeries.py` has the first case.
+**Fix.** That part of N3104's fix is undone, with N3400's selectors. A function hands on only the names that it has, the newest 1,024.
+
+**Cost.** N3104 is open again for a held packet with no such name.
+
+**Test.** `Leftovers.N3460_*`, which we did not run without the fix. The tester's script, which has the first case, passed on the real programs (1 run).
