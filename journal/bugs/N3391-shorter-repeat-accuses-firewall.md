@@ -7,4 +7,4 @@ Class: WRONG
 
 **Cause.** Not traced. The repeat seems to be taken for a piece of the blocked segment, whose rest never leaves.
 
-**Test.** None yet. The tester's script has only the NAT.
+**Test.** `tests/bugs/captures/firewall_shorter_repeat_accused.py`, which is expected to fail. It gives one `modify`, and its control none.
