@@ -37,3 +37,5 @@ All nine were drawn before the faults had dice of their own, so `simulate --seed
 **Read again,** by a developer (a model). Only 73100027203 and 74200006013 still play their stories.
 In the first, an exit restarted 17 s before a move, and its record had been given. The new owner's cursor seems to be from before that restart, since a quiet chain saves a checkpoint only every 20 s. `LostTime` then records a second gap, from the last verdict to the move.
 To leave that out, one must trust the last verdict's date, which a step of the wall clock may have moved. A checkpoint once such a gap has passed would do, and was not tried.
+
+**Review of the tests,** by a second model. The last sweep's seeds were added to this open bug's expected failure and none was taken out, so it takes more to close it than before.

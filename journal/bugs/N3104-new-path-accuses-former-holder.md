@@ -21,3 +21,6 @@ All ten were told as injected (3 runs of 3). So they were if it was withdrawn, a
 
 **What is left.** We first excused any new packet of a function that lacked names. That hid forgeries (N3400, N3460), and was undone. The excuse would have to cover only packets that fit the old selectors.
 `ANarrowerDrop.Open_N3104_*` shows the case of a new key. The others are from reading.
+
+**Second review of the tests,** by a second model. The test of a packet with no name is now an expected failure and is no longer run across a move, but the entry is open again, so nothing is hidden.
+On the real programs of 2895c75c, ten held packets read `inject` after 1,200 were blocked and after a new key, and none did in three cases with names, where 73ce32a2 accused all (1 run each).

@@ -17,3 +17,5 @@ The script is marked as fixed. It now counts the SYNs that the first address dro
 
 **Review of the tests,** by a second model. Counting SYNs is right, but the script then failed only if all three later pushes tried the silent address, so it was less strict than before. It now makes nine later pushes, and fails if two do.
 We saw it fail on 73ce32a2, and pass three times with the fix.
+
+**Second review of the tests,** by another model. Failing at two pushes in nine is about as strict as the first script's three late ones in 14, though the 5 s are no longer checked; it failed on 73ce32a2 and passed on 2895c75c (1 run each).

@@ -12,3 +12,5 @@ Class: WRONG
 **Cost.** None. The sweep was not run again.
 
 **Test.** `Simulations.N3283_*`. We saw its seed fail without the fix.
+
+**Review of the tests,** by a second model. The test is new and demands that its seed break no promise, so none became less strict.

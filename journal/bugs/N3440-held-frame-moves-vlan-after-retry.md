@@ -15,3 +15,5 @@ The other side of it is a doubt: if the later copy enters in another VLAN and is
 **Test.** `tests/bugs/verdicts/held_frame_moves_vlan_after_retry.py`. In its control the copy comes after 3 s.
 
 **Fix.** A packet of which a copy was given up stays known after its other copies have left, so a further exit is held to their VLANs. The same script is now marked as fixed. The doubt of an honest release stays.
+
+**Cost,** found by a tester (a model). An honest release is now also a doubt after a later copy in another VLAN has left: [N3480](N3480-held-frame-follows-copy-to-vlan.md).

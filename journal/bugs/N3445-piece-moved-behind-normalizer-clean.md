@@ -15,3 +15,5 @@ Since [N3322](N3322-normalizers-pieces.md)'s fix, in e3e32705, every frame that 
 **Test.** `tests/bugs/captures/piece_moved_behind_normalizer_clean.py`.
 
 **Fix.** That of [N3444](N3444-piece-shortened-behind-nat-clean.md). The same script is now marked as fixed.
+
+**Review of the tests,** by a second model. Only the script's mark changed, so it is as strict as before, and it passes on 2895c75c.

@@ -27,3 +27,5 @@ Two random histories seem to show it too, where `may_drop` ended within 33 s of 
 **Cost.** N3104 is open again for a held packet with no such name.
 
 **Test.** `Leftovers.N3460_*`, which we did not run without the fix. The tester's script, which has the first case, passed on the real programs (1 run).
+
+**Review of the tests,** by a second model. The new test demands all three forgeries exactly, also across a move, and on the real programs 10 of 10 were told in each of six such changes, as 73ce32a2 told them.

@@ -57,3 +57,5 @@ All but the last fail on 73ce32a2 too. Those six were not traced.
 | 82200026416 | A true finding is in the wrong block: [N3283](N3283-altered-retry-told-in-blocked-copys-block.md). |
 
 One of 3,000 on earlier code failed too, 81100000812: an injection is excused 4 s after a power cut.
+
+**Review of the tests,** by a second model. The last sweep's seeds were added to this open bug's expected failure and none was taken out, so it takes more to close it than before.
