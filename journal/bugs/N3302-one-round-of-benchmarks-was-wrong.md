@@ -22,6 +22,10 @@ The lab reads the wall clock once, so steps of that clock would do it, but none 
 
 **Tried.** A low uptime alone does not do it. In a time namespace whose clocks read 550 s, one small run in the kernel and one inline were right.
 
+A developer (a model) then ran the typical servers (without `--against-untapped`) on another fresh VM of 32 cores, at 73ce32a2 and 5661dd5b in turn, four times each, at uptimes of 480 to 750 s.
+No run had a wrong verdict, and timely coverage was at least 99.97%. Sampled every 10 ms, the wall and monotonic clocks moved at most 0.004 ms a run against the raw clock, with no step over 0.016 ms.
+That neither shows nor rules out a fault of the first machine's clock. a060656f was not run.
+
 **Next.** Run the first round on a fresh machine again, keep `examples`, and log the wall clock against the boot clock.
 
 **Test.** None, since we cannot make it happen.
