@@ -81,10 +81,12 @@ fuzz:
 	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) tools/fuzz $(FUZZ)
 
 # `make lint SINCE=COMMIT` gives clang-tidy only the files that have changed since.
-lint: configure
+lint:
+	@tools/install-packages build
 	@tools/install-packages lint
 	@command -v npx >/dev/null || tools/install-packages javascript
-	cmake --build build -j $(JOBS) --target cw_proto
+	cmake --preset lint
+	cmake --build build-lint -j $(JOBS) --target cw_proto
 	tools/lint $(JOBS) $(SINCE)
 
 format:
@@ -117,4 +119,4 @@ drill: all promtool
 	$(if $(filter 0,$(shell id -u)),,unshare --map-root-user) build/chainwitness-lab faults --drill
 
 clean:
-	rm -rf build build-sanitize build-fuzz build-machine
+	rm -rf build build-lint build-sanitize build-fuzz build-machine

@@ -37,6 +37,7 @@ foreach(path ${paths})
   cmake_path(GET path FILENAME folder)
   file(GLOB sources CONFIGURE_DEPENDS ${path}/*.cc)
   add_executable(${folder}_tests ${sources})
+  batch_by_folder(${folder}_tests)
   target_include_directories(${folder}_tests PRIVATE ${CMAKE_SOURCE_DIR})
   target_compile_definitions(${folder}_tests PRIVATE CW_SOURCE_DIR="${CMAKE_SOURCE_DIR}"
                                                      CW_BINARY_DIR="${CMAKE_BINARY_DIR}")

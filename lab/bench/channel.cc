@@ -27,7 +27,7 @@ constexpr double kPacketsPerChain = 1e6;
 constexpr uint64_t kMostRivalMacs = 20'000;
 constexpr double kCallRate = 50;
 
-struct Options {
+struct ChannelOptions {
   uint64_t seed = 1;
   uint64_t chains = 0;
   uint64_t blocks = 0;
@@ -53,7 +53,7 @@ struct Options {
   std::vector<double> fleet_rates;
 };
 
-Status resolve(Options& options) {
+Status resolve(ChannelOptions& options) {
   const Result<pb::FlowPolicy> policy = tap::parse_flow_policy(options.flows);
   if (!policy) return policy.error();
   options.scenario.flows = *policy;
@@ -75,7 +75,7 @@ Status resolve(Options& options) {
   return {};
 }
 
-Figures simulate_chain(const Options& options, uint64_t chain) {
+Figures simulate_chain(const ChannelOptions& options, uint64_t chain) {
   const uint64_t seed = scramble(options.seed, chain);
   const auto run = [&](channel::Traffic traffic, double rate, Nanos duration) {
     if (options.flood > 0) traffic = channel::with_flood(traffic, options.flood, options.flood_every, seed);
@@ -100,7 +100,7 @@ Figures simulate_chain(const Options& options, uint64_t chain) {
   return run(channel::steady_traffic(rate, options.connections, seed), rate, duration);
 }
 
-struct Totals {
+struct ChannelTotals {
   Figures figures;
   uint64_t chains = 0;
   double worst_chain = 1;       // The coverage of the worst that carried kCallRate or more.
@@ -108,9 +108,9 @@ struct Totals {
 };
 
 // Simulates one chain after another on every thread, until the options' limit.
-Totals simulate_chains(const Options& options) {
+ChannelTotals simulate_chains(const ChannelOptions& options) {
   const Clock::time_point start = Clock::now();
-  Totals totals;
+  ChannelTotals totals;
   std::mutex mutex;
   const auto take_chain = [&]() -> std::optional<uint64_t> {
     const std::scoped_lock lock(mutex);
@@ -139,7 +139,7 @@ Totals simulate_chains(const Options& options) {
   return totals;
 }
 
-Report describe(const Totals& totals) {
+Report describe(const ChannelTotals& totals) {
   const Figures& all = totals.figures;
   const auto micros = [](const Histogram& of, double share) { return of.quantile(share) / kMicrosecond; };
   return {
@@ -170,7 +170,7 @@ Report describe(const Totals& totals) {
   };
 }
 
-void describe_rivals(const Options& options, Report& report) {
+void describe_rivals(const ChannelOptions& options, Report& report) {
   const auto failures = [&](channel::Rival rival, double rate) {
     return channel::failure_share(rival, options.scenario, rate, kMostRivalMacs, options.seed);
   };
@@ -181,7 +181,7 @@ void describe_rivals(const Options& options, Report& report) {
 
 // The simulation is told the truth about every packet, so it could hardly call honest traffic tampered. This
 // sends some calls through the real taps and verifier as well. Returns how many of their verdicts are wrong.
-uint64_t check_real_verifier(const Options& options, Report& report) {
+uint64_t check_real_verifier(const ChannelOptions& options, Report& report) {
   Rig::Settings settings{.seed = options.seed,
                          .rate = 10 * kCallRate,
                          .shares = {.dns = 0, .rtp = 1, .tcp = 0},
@@ -199,9 +199,9 @@ uint64_t check_real_verifier(const Options& options, Report& report) {
   return audit.wrong.size();
 }
 
-Result<int> run(Options& options) {
+Result<int> run(ChannelOptions& options) {
   if (const Status resolved = resolve(options); !resolved) return resolved.error();
-  const Totals totals = simulate_chains(options);
+  const ChannelTotals totals = simulate_chains(options);
   Report report = describe(totals);
   if (!options.model_only) describe_rivals(options, report);
   const uint64_t wrong = options.model_only ? 0 : check_real_verifier(options, report);
@@ -229,7 +229,7 @@ void add_duration(CLI::App& command, const std::string& name, Nanos& value, cons
       ->default_str(format_duration(value));
 }
 
-void add_scenario(CLI::App& command, Options& options) {
+void add_scenario(CLI::App& command, ChannelOptions& options) {
   channel::Scenario& scenario = options.scenario;
   const CLI::Range share(0.0, 0.999);
   command.add_option("--flows", options.flows, "auto, connection or chain");
@@ -266,7 +266,7 @@ void add_scenario(CLI::App& command, Options& options) {
 }  // namespace
 
 void add_bench_channel(CLI::App& bench) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<ChannelOptions>();
   CLI::App& command = *bench.add_subcommand("channel", "The timing code, over a simulated path");
   command.option_defaults()->always_capture_default();
   command.add_option("--seed", options->seed);

@@ -13,7 +13,7 @@ namespace cw::lab {
 namespace {
 
 constexpr Nanos kTick = 100 * kMicrosecond;
-constexpr Nanos kWarmUp = 2 * kSecond;  // Simulated. The auto policy has then given out its flows.
+constexpr Nanos kTaggerWarmUp = 2 * kSecond;  // Simulated. The auto policy has then given out its flows.
 
 // Adds up the serial numbers of what the tagger sends.
 class CountingOutlet : public tap::Outlet {
@@ -89,7 +89,7 @@ Result<CoreTaggerFigures> measure_core_tagger(const CoreTaggerOptions& options) 
 
   Batches batches(options);
   Nanos now = 0;
-  for (; now < kWarmUp; now += kTick) tagger->handle(tap::Side::kIn, batches.next(now), now);
+  for (; now < kTaggerWarmUp; now += kTick) tagger->handle(tap::Side::kIn, batches.next(now), now);
 
   const tap::TapStats before = tagger->stats();
   CoreTaggerFigures figures;

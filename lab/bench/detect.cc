@@ -12,7 +12,7 @@
 namespace cw::lab {
 namespace {
 
-struct Options {
+struct DetectOptions {
   uint64_t seed = 1;
   uint64_t trials = 10'000;
   unsigned threads = std::thread::hardware_concurrency();
@@ -113,7 +113,7 @@ void list(Rig& rig) {
   }
 }
 
-Score run(const Scenario& scenario, const Options& options) {
+Score run(const Scenario& scenario, const DetectOptions& options) {
   Score score;
   std::mutex mutex;
   const auto work = [&] {
@@ -146,7 +146,7 @@ Score run(const Scenario& scenario, const Options& options) {
   return score;
 }
 
-Result<int> run_all(const Options& options) {
+Result<int> run_all(const DetectOptions& options) {
   Result<std::shared_ptr<const Trace>> trace =
       options.trace.empty() ? std::shared_ptr<const Trace>() : read_trace(options.trace);
   if (!trace) return trace.error();
@@ -185,7 +185,7 @@ Result<int> run_all(const Options& options) {
 }  // namespace
 
 void add_bench_detect(CLI::App& bench) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<DetectOptions>();
   CLI::App& command =
       *bench.add_subcommand("detect", "Tamperings caught and named, on simulated chains; prints JSON");
   command.option_defaults()->always_capture_default();

@@ -10,12 +10,12 @@ namespace {
 
 constexpr Nanos kSettle = 10 * kSecond;  // In which the verifier claims its chains.
 
-struct Options {
+struct IdleOptions {
   size_t chains = 10'000;
   double seconds = 20;
 };
 
-Result<int> bench_idle(const Options& options) {
+Result<int> bench_idle(const IdleOptions& options) {
   const auto testbed = Testbed::start_local({}, {.rates = std::vector<double>(options.chains)});
   if (!testbed) return testbed.error();
   const Nanos from = lab_now() + kSettle;
@@ -38,7 +38,7 @@ Result<int> bench_idle(const Options& options) {
 }  // namespace
 
 void add_idle_bench(CLI::App& bench) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<IdleOptions>();
   CLI::App& command = *bench.add_subcommand("idle", "What a local cluster costs with no traffic or readers");
   command.option_defaults()->always_capture_default();
   command.add_option("--chains", options->chains)->check(CLI::Range(1, 50'000));

@@ -24,7 +24,7 @@ constexpr Nanos kRound = 500 * kMillisecond;
 constexpr uint64_t kPage = node::tenant::kDefaultLimit;
 constexpr const char* kTenant = "bench";
 
-struct Options {
+struct ReadsOptions {
   uint64_t seed = 1;
   double seconds = 20;
   uint64_t verdicts = 100'000'000;
@@ -89,7 +89,7 @@ bool is_right(const http::Response& response, const VerdictMaker& maker, uint64_
 }
 
 // Reads the first or the last page of random flows, by name and by connection in turn.
-Status time_reads(const Options& options, const LedgerRig& rig, const Gateway& gateway, json& figures) {
+Status time_reads(const ReadsOptions& options, const LedgerRig& rig, const Gateway& gateway, json& figures) {
   const auto client = http::Client::open(
       {.urls = {fmt::format("http://127.0.0.1:{}", gateway.server->port())}, .token = gateway.token});
   if (!client) return client.error();
@@ -117,7 +117,7 @@ Status time_reads(const Options& options, const LedgerRig& rig, const Gateway& g
   return {};
 }
 
-Status fill(const Options& options, LedgerRig& rig, json& figures) {
+Status fill(const ReadsOptions& options, LedgerRig& rig, json& figures) {
   std::vector<VerdictMaker> makers;
   for (ChainId id = 1; id <= options.chains; ++id) makers.emplace_back(options.seed, id, options.calls);
   const Nanos began = io::monotonic_now();
@@ -129,7 +129,7 @@ Status fill(const Options& options, LedgerRig& rig, json& figures) {
 }
 
 // Each follower has a chain of its own, with one call and so four verdicts a second.
-std::vector<std::string> start_followed_chains(const Options& options, LedgerRig& rig) {
+std::vector<std::string> start_followed_chains(const ReadsOptions& options, LedgerRig& rig) {
   std::vector<VerdictMaker> makers;
   std::vector<std::string> names;
   for (ChainId id = options.chains + 1; id <= options.chains + options.followers; ++id) {
@@ -140,7 +140,7 @@ std::vector<std::string> start_followed_chains(const Options& options, LedgerRig
   return names;
 }
 
-Result<json> measure(const Options& options) {
+Result<json> measure(const ReadsOptions& options) {
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
@@ -180,7 +180,7 @@ Result<json> measure(const Options& options) {
 }  // namespace
 
 void add_reads_bench(CLI::App& bench) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<ReadsOptions>();
   CLI::App& command =
       *bench.add_subcommand("reads", "The time to read one flow or connection, among followers");
   command.option_defaults()->always_capture_default();

@@ -78,7 +78,7 @@ void print(Totals totals, uint64_t first_seed) {
 thread_local std::string last_words;
 
 void say_last_words(int signal) {
-  (void)!write(STDERR_FILENO, last_words.data(), last_words.size());
+  (void)!::write(STDERR_FILENO, last_words.data(), last_words.size());
   (void)std::signal(signal, SIG_DFL);
   (void)std::raise(signal);
 }

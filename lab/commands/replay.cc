@@ -5,7 +5,7 @@
 namespace cw::lab {
 namespace {
 
-constexpr Nanos kLongestGap = 5 * kSecond;
+constexpr Nanos kLongestReplayedGap = 5 * kSecond;
 
 struct Replay {
   std::string capture;
@@ -14,7 +14,7 @@ struct Replay {
   LocalRun local;
 
   Result<int> run() {
-    const auto recording = read_recording(capture, limit, kLongestGap);
+    const auto recording = read_recording(capture, limit, kLongestReplayedGap);
     if (!recording) return recording.error();
     const Nanos duration = (*recording)->duration() + 1;
     workload.rates = {static_cast<double>((*recording)->packets.size()) * kSecond /

@@ -33,7 +33,7 @@ class Failover {
 
     // From the disturbance to the start of the first spell in which a reader was behind, and to the end
     // of the last. Spells that begin in the traffic's last second are left out.
-    std::optional<Readings::Spell> behind;
+    std::optional<TapeReadings::Spell> behind;
 
     Nanos time_behind = 0;  // Since the disturbance, of the reader that was behind longest.
 
@@ -57,7 +57,7 @@ class Failover {
 
   Status found();
   Status record_tapes();
-  void add_readings(Readings readings, const ServerTapes& tapes, Nanos disturbed, Figures& figures);
+  void add_readings(TapeReadings readings, const ServerTapes& tapes, Nanos disturbed, Figures& figures);
 
   Settings settings_;
   io::TempFolder folder_;

@@ -57,7 +57,7 @@ TapeReader::TapeReader(std::unique_ptr<http::Client> client, const ServerTapes& 
   });
 }
 
-Readings TapeReader::finish() {
+TapeReadings TapeReader::finish() {
   thread_.join();
   return std::move(readings_);
 }
@@ -95,7 +95,7 @@ bool TapeReader::hear_status(std::string_view line) {
   const Nanos complete = age.is_null() ? kLongAgo : said - age.get<Nanos>() * kMillisecond;
   const bool behind = status.at("freshness").at("behind").get<bool>() || now() - complete > 2 * kSecond;
 
-  std::vector<Readings::Spell>& spells = readings_.behind;
+  std::vector<TapeReadings::Spell>& spells = readings_.behind;
   const bool was_behind = !spells.empty() && spells.back().to == kForever;
   if (behind && !was_behind) spells.push_back({now()});
   if (!behind && was_behind) spells.back().to = now();

@@ -9,7 +9,7 @@
 namespace cw::lab {
 
 // What one tenant read while tapes were played. Times are on the tapes' clock.
-struct Readings {
+struct TapeReadings {
   struct Spell {
     Nanos from = 0;
     Nanos to = kForever;
@@ -38,7 +38,7 @@ class TapeReader {
   TapeReader(std::unique_ptr<http::Client> client, const ServerTapes& tapes, Times times);
 
   // Waits for the end.
-  Readings finish();
+  TapeReadings finish();
 
  private:
   Status follow();
@@ -48,7 +48,7 @@ class TapeReader {
 
   std::unique_ptr<http::Client> client_;
   Times times_;
-  Readings readings_;
+  TapeReadings readings_;
   Nanos opened_ = 0;
   const VerdictList* last_list_ = nullptr;  // Of the last arrival noted,
   Nanos last_arrival_ = 0;                  // and when that was.

@@ -16,7 +16,7 @@ constexpr const char* kRules =
 #include "alert_rules.inc"
     ;
 constexpr const char* kNoAnswer = "(Prometheus did not answer)";
-constexpr Nanos kStartLimit = 30 * kSecond;
+constexpr Nanos kPrometheusStartLimit = 30 * kSecond;
 
 // JSON is YAML too.
 json configuration(const node::Settings& settings) {
@@ -44,7 +44,7 @@ Result<std::unique_ptr<AlertWatch>> AlertWatch::start(const node::Settings& sett
       new AlertWatch({"/usr/bin/env", "prometheus", "--config.file=" + file.string(),
                       "--web.listen-address=" + address, "--storage.tsdb.path=" + (folder / "data").string()},
                      folder / "log", "http://" + address));
-  for (const Nanos deadline = lab_now() + kStartLimit; !watch->get("/-/ready");
+  for (const Nanos deadline = lab_now() + kPrometheusStartLimit; !watch->get("/-/ready");
        sleep_until(lab_now() + kSecond / 10)) {
     if (Status sound = watch->prometheus_.trouble(); !sound)
       return fail(Code::kUnavailable, "Prometheus, which must be on the PATH, {}", sound.error().message);

@@ -12,7 +12,7 @@ namespace {
 constexpr Nanos kStartLimit = 60 * kSecond;
 constexpr Nanos kRetryAfter = 200 * kMillisecond;
 
-std::string read_metrics(const node::NodeSettings& node) {
+std::string metrics_text(const node::NodeSettings& node) {
   auto client =
       http::Client::open({.urls = {"http://" + node.listen_address(node.metrics_port)}, .timeout = kSecond});
   const auto answer = client ? (*client)->request("GET", "/metrics") : client.error();
@@ -82,7 +82,7 @@ std::vector<FaultCluster::Replica> FaultCluster::replicas() const {
   static const std::regex kLeading(R"re(chainwitness_replica_leading\{group="(\d+)"\} (\d))re");
   std::vector<Replica> replicas;
   for (const std::string& node : all(node::Role::kLedger)) {
-    const std::string text = read_metrics(*settings_.find(node));
+    const std::string text = metrics_text(*settings_.find(node));
     for (std::sregex_iterator match(text.begin(), text.end(), kLeading), end; match != end; ++match) {
       const std::string recovered =
           fmt::format("chainwitness_replica_recovering{{group=\"{}\"}} 0", match->str(1));

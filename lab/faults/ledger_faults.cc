@@ -47,7 +47,7 @@ void back_up(Scene& scene, const Nodes& nodes) {
   scene.wait(0.5, 1);
 }
 
-void empty(Scene& scene, const std::string& node) {
+void empty_disk(Scene& scene, const std::string& node) {
   scene.note("empty " + node);
   fs::remove_all(disk(scene, node));
 }
@@ -106,7 +106,7 @@ void cut_the_power(Scene& scene, Damage damage) {
 }
 
 // The leader runs on with one other, so whatever it shows now is on too few disks.
-void pause_a_majority(Scene& scene) {
+void pause_most_ledgers(Scene& scene) {
   const Nodes majority = without(ledgers(scene), with_a_leader(scene, kMinority));
   stop_majority(scene, majority, &Scene::pause);
   scene.wait(2, 3.5);
@@ -135,12 +135,12 @@ void wait_until_ledgers_whole(Scene& scene) {
 std::vector<FaultKind> ledger_fault_kinds() {
   std::vector<FaultKind> kinds = {
       damaged_disks("disk_old", roll_back),
-      damaged_disks("disk_empty", empty),
+      damaged_disks("disk_empty", empty_disk),
       damaged_disks("disk_corrupt", corrupt),
       {"power_cut", Lane::kLedgers, [](Scene& scene) { cut_the_power(scene, nullptr); }},
       {"power_cut_disks_old", Lane::kLedgers, [](Scene& scene) { cut_the_power(scene, roll_back); }},
-      {"power_cut_disks_empty", Lane::kLedgers, [](Scene& scene) { cut_the_power(scene, empty); }},
-      {"majority_pause", Lane::kLedgers, pause_a_majority},
+      {"power_cut_disks_empty", Lane::kLedgers, [](Scene& scene) { cut_the_power(scene, empty_disk); }},
+      {"majority_pause", Lane::kLedgers, pause_most_ledgers},
       {"ledgers_split", Lane::kLedgers, split_the_ledgers}};
   add_absences(kinds, "follower", Lane::kLedgers, true, follower);
   add_absences(kinds, "leader", Lane::kLedgers, true, [](Scene& scene) {

@@ -12,11 +12,12 @@
 namespace cw::lab {
 namespace {
 
-constexpr uint32_t kFirstVni = 2'000'000;
+constexpr uint32_t kFirstProvokedVni = 2'000'000;
 constexpr uint32_t kUnknownVni = 3'000'000;
 constexpr Nanos kTurn = 100 * kMillisecond;
 constexpr int kJunkBurst = 32;
-constexpr Offer kQuery{.src = 0xc6120001, .dest = 0xc6130001, .src_port = 1024, .dest_port = 53, .size = 200};
+constexpr Offer kProvokingQuery{
+    .src = 0xc6120001, .dest = 0xc6130001, .src_port = 1024, .dest_port = 53, .size = 200};
 
 // The loopback network's broadcast address. The kernel refuses the send, so nothing leaves the machine.
 std::string unreachable(uint16_t port) { return fmt::format("127.255.255.255:{}", port); }
@@ -49,7 +50,7 @@ Result<std::unique_ptr<Provoker>> Provoker::open(const Plan& plan, size_t server
   pb::ChainSpec& spec = provoker->spec_ = std::move(model);
   spec.set_tenant(kTenant);
   spec.set_name("unroutable-" + plan.servers[server].name);
-  spec.set_vni(kFirstVni + server);
+  spec.set_vni(kFirstProvokedVni + server);
   if (on_wires) {
     plan.set_points(spec, std::vector(plan.taps(), server), [](Stage) { return kWirePort; });
     return provoker;
@@ -70,9 +71,9 @@ void Provoker::start() {
 
 void Provoker::provoke(uint32_t turn) {
   constexpr size_t kUdpHeader = 8;
-  std::array<uint8_t, kUdpHeader + packet::kVxlanSize + kQuery.size> whole{};
+  std::array<uint8_t, kUdpHeader + packet::kVxlanSize + kProvokingQuery.size> whole{};
   const std::span<uint8_t> datagram = std::span(whole).subspan(kUdpHeader);
-  write_frame(kQuery, turn, &datagram[packet::kVxlanSize]);
+  write_frame(kProvokingQuery, turn, &datagram[packet::kVxlanSize]);
   for (io::Endpoint tap : taps_) {
     packet::write_vxlan(datagram.data(), kUnknownVni);
     for (int junk = 0; junk < kJunkBurst; ++junk) sender_.add(tap, datagram);

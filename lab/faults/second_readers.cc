@@ -10,7 +10,7 @@ namespace {
 constexpr Nanos kLeastPageGap = 20 * kMillisecond;
 constexpr Nanos kPageGapPerHost = 5 * kMillisecond;
 constexpr uint64_t kPagesPerOverstep = 25;
-constexpr Nanos kRetryAfter = 200 * kMillisecond;
+constexpr Nanos kReadAgainAfter = 200 * kMillisecond;
 
 }  // namespace
 
@@ -143,7 +143,7 @@ void SecondReaders::reread(Nanos deadline) {
     while (clients && !(at_end && *at_end)) {
       at_end = turn_page(*(*clients)[chain.tenant], name, pass, cursor);
       if (!at_end && lab_now() > deadline) break;
-      if (!at_end) sleep_until(lab_now() + kRetryAfter);
+      if (!at_end) sleep_until(lab_now() + kReadAgainAfter);
     }
     lock.lock();
     if (at_end) chain.list.end_reached(pass, shown);

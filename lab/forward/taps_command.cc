@@ -11,10 +11,10 @@ namespace cw::lab {
 namespace {
 
 constexpr Nanos kSourceTick = 100 * kMicrosecond;
-constexpr Nanos kVerdictLimit = 10 * kSecond;
+constexpr Nanos kTapsVerdictLimit = 10 * kSecond;
 constexpr size_t kRememberedSends = 1 << 20;
 
-struct Options {
+struct TapsOptions {
   TapLineSettings line{.chains = 160};
   double rate = 100'000;
   double seconds = 10;
@@ -29,7 +29,7 @@ struct Traffic {
 };
 
 // Offers the reference mix, and times each packet until it is back.
-Traffic offer_mix(const Options& options, io::UdpSocket& socket, const io::Endpoint& entrance) {
+Traffic offer_mix(const TapsOptions& options, io::UdpSocket& socket, const io::Endpoint& entrance) {
   io::sharpen_timers();
   std::vector<Mix> mixes;
   std::priority_queue<std::pair<Nanos, size_t>, std::vector<std::pair<Nanos, size_t>>, std::greater<>> due;
@@ -75,7 +75,7 @@ void turn_until(TapLine& line, const std::function<bool()>& done) {
   }
 }
 
-Result<int> run(Options options) {
+Result<int> run(TapsOptions options) {
   options.line.tick = options.tick_us * kMicrosecond;
   Result<io::UdpSocket> socket = io::UdpSocket::open(kAnyLoopbackPort);
   if (!socket) return socket.error();
@@ -96,7 +96,7 @@ Result<int> run(Options options) {
   const Nanos taps_cpu =
       cpu_time(CLOCK_PROCESS_CPUTIME_ID) - line.function_cpu() - process_before - traffic.cpu - verifier_cpu;
 
-  const Nanos limit = io::monotonic_now() + kVerdictLimit;
+  const Nanos limit = io::monotonic_now() + kTapsVerdictLimit;
   turn_until(line, [&] { return line.tally().packets >= traffic.sent || io::monotonic_now() > limit; });
   const node::PumpStats pumps = line.pump_totals();
   const double packets = std::max<uint64_t>(traffic.sent, 1);
@@ -122,7 +122,7 @@ Result<int> run(Options options) {
 }  // namespace
 
 void add_bench_taps(CLI::App& bench) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<TapsOptions>();
   CLI::App& command =
       *bench.add_subcommand("taps", "The taps' own CPU and jitter on the reference mix, as JSON");
   command.option_defaults()->always_capture_default();

@@ -9,8 +9,8 @@ namespace {
 
 using End = Selector::End;
 
-constexpr size_t kMostWords = 32;
-constexpr uint32_t kLastVlan = 4094;
+constexpr size_t kMostSelectorWords = 32;
+constexpr uint32_t kLastSelectedVlan = 4094;
 
 const std::map<std::string_view, std::string_view> kProtocols{
     {"icmp", "1"}, {"tcp", "6"},    {"udp", "17"},   {"gre", "47"},
@@ -73,7 +73,8 @@ std::array<uint8_t, 16> first_bits(std::array<uint8_t, 16> address, int bits) {
 Result<Selector> parse_selector(std::string_view text) {
   std::vector<std::string_view> words = split(text, ' ');
   std::erase(words, "");
-  if (words.size() > kMostWords) return fail(Code::kLimit, "a selector has at most {} words", kMostWords);
+  if (words.size() > kMostSelectorWords)
+    return fail(Code::kLimit, "a selector has at most {} words", kMostSelectorWords);
   size_t at = 0;
   const auto next = [&] { return at < words.size() ? words[at++] : ""; };
   const auto take = [&](std::string_view word) {
@@ -94,7 +95,7 @@ Result<Selector> parse_selector(std::string_view text) {
     } else if (word == "handshake") {
       selector.handshake = true;
     } else if (word == "vlan") {
-      added = set_once("VLAN", next(), kLastVlan, selector.vlan);
+      added = set_once("VLAN", next(), kLastSelectedVlan, selector.vlan);
     } else if (word == "proto" || kProtocols.contains(word)) {
       added =
           set_once("protocol", word == "proto" ? next() : kProtocols.at(word), UINT8_MAX, selector.protocol);

@@ -8,7 +8,7 @@
 namespace cw::verify {
 namespace {
 
-constexpr size_t kMinReach = 1 << 12;
+constexpr size_t kMinAlignedReach = 1 << 12;
 
 // A jump along the timeline is put to the next few packets that have no copies.
 constexpr int kVoters = 8;
@@ -77,7 +77,8 @@ bool Aligner::is_borne_out(size_t index, Landmark landmark) {
   if (landmark.time <= landmarks_.frontier() + kOvertakenLimit) return true;
   int voters = 0;
   int against = 0;
-  for (size_t next = index + 1; voters < kVoters && next < index + kMinReach && have_packet(next); ++next) {
+  for (size_t next = index + 1; voters < kVoters && next < index + kMinAlignedReach && have_packet(next);
+       ++next) {
     const std::span<const Nanos> times = copies_of(waiting_[next]).times;
     if (times.empty() || times.back() < landmarks_.frontier()) continue;
     const bool is_against = times.back() < landmark.time - kOvertakenLimit;
@@ -96,7 +97,8 @@ bool Aligner::beyond_chance(size_t index, Landmark landmark) {
     return true;
   const Nanos offset = landmark.time - waiting_[index].clock;
   int voters = 0;
-  for (size_t next = index + 1; voters < kVoters && next < index + kMinReach && have_packet(next); ++next) {
+  for (size_t next = index + 1; voters < kVoters && next < index + kMinAlignedReach && have_packet(next);
+       ++next) {
     const auto [key, times] = copies_of(waiting_[next]);
     if (times.empty() || key == landmark.key) continue;
     if (has_time_near(times, waiting_[next].clock + offset, kTolerance)) return true;
@@ -155,7 +157,7 @@ std::optional<Aligner::Anchor> Aligner::first_anchor(size_t reach, bool guesses)
 // A packet that is like no other says more than the manifest's counts and times do, so it goes first. But
 // where those fit, one that would jump past them has a copy further on than has been read.
 std::optional<Aligner::Anchor> Aligner::next_run_end() {
-  cover(kForever, kMinReach);
+  cover(kForever, kMinAlignedReach);
   have_packet(RunEnds::kReach);
   const std::optional<RunEnds::End> end = run_ends_->next(landmarks_.frontier(), offset_);
   if (!end) return std::nullopt;
@@ -167,7 +169,7 @@ std::optional<Aligner::Anchor> Aligner::next_run_end() {
 
 // Looks further on both sides until there is an anchor, so that memory follows the longest difference.
 std::optional<Aligner::Anchor> Aligner::search() {
-  for (size_t reach = kMinReach;; reach *= 4) {
+  for (size_t reach = kMinAlignedReach;; reach *= 4) {
     cover(kForever, reach);
     if (const std::optional<Anchor> anchor = first_anchor(reach)) return anchor;
     if (reach == kMaxReach || (covered_ == kForever && !have_packet(reach))) break;

@@ -3,7 +3,7 @@
 namespace cw::verify {
 namespace {
 
-constexpr size_t kMaxLooks = 64;
+constexpr size_t kMaxGivenLooks = 64;
 
 }  // namespace
 
@@ -18,7 +18,7 @@ void Twins::add(const std::shared_ptr<Given>& given) {
 void Twins::put_likeliest_in(Given& chosen, const Whereabouts& where,
                              const std::function<bool(Original&)>& is_gone) {
   auto [next, end] = by_digest_.equal_range(chosen.bytes->packet.digest);
-  for (size_t looks = 0; next != end && looks < kMaxLooks; ++next, ++looks) {
+  for (size_t looks = 0; next != end && looks < kMaxGivenLooks; ++next, ++looks) {
     const std::shared_ptr<Given> twin = next->second.lock();
     if (twin && where.rank_of(twin->original->time) < where.rank_of(chosen.original->time) &&
         !is_gone(*twin->original))

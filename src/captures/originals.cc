@@ -5,7 +5,7 @@
 namespace cw::verify {
 namespace {
 
-constexpr size_t kMinSweepPeriod = 1024;
+constexpr size_t kMinOriginalsPerSweep = 1024;
 
 size_t bytes_of(const Original& original) { return sizeof original + original.packet.bytes.size(); }
 
@@ -101,9 +101,9 @@ void Originals::sweep() {
     boost::unordered::erase_if(succeeded_, [&](const auto& entry) { return entry.second < needed; });
     kept_succeeded_ = succeeded_.size();
   }
-  if (by_key_.bucket_count() > 16 * (all_.size() + kMinSweepPeriod)) by_key_ = {};
+  if (by_key_.bucket_count() > 16 * (all_.size() + kMinOriginalsPerSweep)) by_key_ = {};
   index_again();
-  calls_until_sweep_ = std::max(kMinSweepPeriod, all_.size());
+  calls_until_sweep_ = std::max(kMinOriginalsPerSweep, all_.size());
 }
 
 }  // namespace cw::verify

@@ -12,7 +12,7 @@
 namespace cw::cli {
 namespace {
 
-std::shared_ptr<std::string> add_name(CLI::App& command) {
+std::shared_ptr<std::string> add_tenant_name(CLI::App& command) {
   const auto name = std::make_shared<std::string>();
   command.add_option("TENANT", *name, "The tenant's name")->required()->check(utf8());
   return name;
@@ -66,7 +66,7 @@ void add_tenant_commands(CLI::App& app) {
   CLI::App& tenant = *app.add_subcommand("tenant", "Add, list and remove tenants")->require_subcommand(1);
 
   CLI::App& add = *tenant.add_subcommand("add", "Add a tenant, and print its token this once");
-  on_operator_run(add, [name = add_name(add)](OperatorClient& client) {
+  on_operator_run(add, [name = add_tenant_name(add)](OperatorClient& client) {
     pb::ApplySpecs specs;
     specs.add_tenants()->set_name(*name);
     specs.set_only_new(true);
@@ -77,7 +77,7 @@ void add_tenant_commands(CLI::App& app) {
 
   CLI::App& remove =
       *tenant.add_subcommand("remove", "Remove a tenant that has no chains, and end its token");
-  const auto removed = add_name(remove);
+  const auto removed = add_tenant_name(remove);
   on_operator_run(remove,
                   [name = removed, file = add_file_instead(remove, "TENANT")](OperatorClient& client) {
                     if (*file) return remove_listed(client, **file, Listed::kTenants);
@@ -87,7 +87,7 @@ void add_tenant_commands(CLI::App& app) {
 
   CLI::App& rotate =
       *tenant.add_subcommand("rotate-token", "End a tenant's token, and print a new one this once");
-  on_operator_run(rotate, [name = add_name(rotate)](OperatorClient& client) {
+  on_operator_run(rotate, [name = add_tenant_name(rotate)](OperatorClient& client) {
     const std::string path = fmt::format("tenants/{}/rotate-token", http::escape(*name));
     return show_token(client, client.ask_for_change("POST", path));
   });

@@ -5,8 +5,8 @@
 namespace cw::control {
 namespace {
 
-constexpr Nanos kLookEvery = 5 * kSecond;
-constexpr Nanos kRest = 300 * kSecond;
+constexpr Nanos kSpreadEvery = 5 * kSecond;
+constexpr Nanos kLeaderRest = 300 * kSecond;
 
 }  // namespace
 
@@ -32,7 +32,7 @@ std::map<uint32_t, pb::GroupMember> plan_leaders(const std::map<uint32_t, pb::Gr
 
 void LeaderSpread::tick(raft::Host& host, const Directory& directory, const std::string& self, Nanos now) {
   if (now < next_look_) return;
-  next_look_ = now + kLookEvery;
+  next_look_ = now + kSpreadEvery;
   const std::map<uint32_t, pb::GroupMember> plan = plan_leaders(directory.groups());
   int excess = 0;
   for (const auto& [id, leader] : plan) excess += (host.leads(id) ? 1 : 0) - (leader.node() == self ? 1 : 0);
@@ -46,7 +46,7 @@ void LeaderSpread::tick(raft::Host& host, const Directory& directory, const std:
     heir_was_fit_.insert(id);
     if (excess < 2 || !was_fit.contains(id) || now < resting_until_[id]) continue;
     if (!host.transfer_leadership(id, heir.address())) continue;
-    resting_until_[id] = now + kRest;
+    resting_until_[id] = now + kLeaderRest;
     --excess;
   }
 }

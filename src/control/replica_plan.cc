@@ -8,8 +8,8 @@
 namespace cw::control {
 namespace {
 
-constexpr Nanos kSettle = 5 * kSecond;  // Before a node gets replicas that could stay where they are.
-constexpr int kMaxArriving = 2;         // Replicas being copied to one node at once.
+constexpr Nanos kNodeSettle = 5 * kSecond;  // Before a node gets replicas that could stay where they are.
+constexpr int kMaxArriving = 2;             // Replicas being copied to one node at once.
 
 struct Ledger {
   const pb::NodeSpec* node = nullptr;
@@ -41,7 +41,7 @@ class Planner {
       ledgers_[name] = {.node = &state.node(name)->spec(),
                         .must_leave = draining || roster.silence(name, now) > kReplaceAfter,
                         .open = !draining && roster.steady(name, now) && !roster.short_of_room(name, now),
-                        .settled = roster.steady(name, now, kSettle)};
+                        .settled = roster.steady(name, now, kNodeSettle)};
     }
     for (const auto& [id, group] : state.groups()) {
       for (Ledger* member : members_of(group)) member->load += weight(group);

@@ -5,7 +5,7 @@
 namespace cw::control {
 namespace {
 
-constexpr Nanos kStall = kSecond;  // After a longer gap between ticks, reports may be unread.
+constexpr Nanos kWatchStall = kSecond;  // After a longer gap between ticks, reports may be unread.
 
 // When a zone is lost, thousands look for new leaders at once, and some take 7 s.
 constexpr Nanos kTimeToBeFound = 8 * kSecond;
@@ -24,7 +24,7 @@ void SilenceWatch::hear(raft::GroupId group, const std::string& server) {
 
 void SilenceWatch::tick() {
   const Nanos now = runtime_.now();
-  if (std::exchange(ticked_at_, now) < now - kStall) led_.clear();
+  if (std::exchange(ticked_at_, now) < now - kWatchStall) led_.clear();
   std::erase_if(led_, [&](const auto& led) { return !host_.leads(led.first); });
   for (const raft::GroupId group : host_.groups()) {
     if (host_.leads(group)) led_.try_emplace(group, Led{now});
@@ -37,7 +37,7 @@ pb::Silences SilenceWatch::answer(const pb::Silences& question) const {
   const Nanos now = runtime_.now();
   pb::Silences answer;
   const auto found = led_.find(question.group());
-  if (found == led_.end() || ticked_at_ < now - kStall) return answer;
+  if (found == led_.end() || ticked_at_ < now - kWatchStall) return answer;
   const Led& led = found->second;
   const auto is_recent = [&](const auto& heard) { return heard.second > now - kReportingWithin; };
   for (const std::string& server : question.silent()) {

@@ -4,7 +4,7 @@ namespace cw::control {
 namespace {
 
 constexpr Nanos kAskAfter = 5 * kSecond;
-constexpr Nanos kTimeout = 2 * kSecond;
+constexpr Nanos kTrustTimeout = 2 * kSecond;
 
 }  // namespace
 
@@ -28,7 +28,7 @@ void ask_peers_for_trust(Runtime& runtime, const raft::Host& host, Agent& agent)
     if (!status || !status->leading) continue;
     const raft::MemberStatus& peer = status->members[runtime.random() % status->members.size()];
     if (!peer.reachable || peer.address == agent.self().rpc_address()) continue;
-    call<pb::TrustNews>(runtime, peer.address, kTrust, pb::TrustNews(), kTimeout,
+    call<pb::TrustNews>(runtime, peer.address, kTrust, pb::TrustNews(), kTrustTimeout,
                         [&agent, now](const Result<pb::TrustNews>& news) {
                           if (news) agent.hear_of_trust(news->update(), now - news->age());
                         });

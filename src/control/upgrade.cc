@@ -15,7 +15,7 @@ namespace {
 
 using Restatement = pb::ControlCommand::Restatement;
 
-constexpr size_t kPageBytes = 256 << 10;
+constexpr size_t kRestatedPageBytes = 256 << 10;
 
 // Nodes may have heard of later revisions than the leader's, from a replica that went by the earlier rules.
 constexpr uint64_t kRevisionsSkipped = 100'000;
@@ -115,7 +115,7 @@ Restatement page_from(const raft::View& saved, const std::string& begin) {
     page.add_keys(std::string(key));
     page.add_values(std::string(value));
     bytes += key.size() + value.size();
-    return bytes < kPageBytes;
+    return bytes < kRestatedPageBytes;
   });
   page.set_step(!read ? Restatement::BEGIN : page.keys().empty() ? Restatement::ADOPT : Restatement::ROWS);
   return page;

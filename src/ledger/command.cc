@@ -9,9 +9,9 @@ namespace {
 
 using Write = pb::LedgerCommand::Write;
 
-enum Kind : uint8_t { kClaim, kAppend, kAppendWithCheckpoint, kKinds = 4 };
+enum CommandKind : uint8_t { kClaim, kAppend, kAppendWithCheckpoint, kKinds = 4 };
 
-Kind kind_of(const Write& write) {
+CommandKind kind_of(const Write& write) {
   if (write.has_claim()) return kClaim;
   return write.append().checkpoint().empty() ? kAppend : kAppendWithCheckpoint;
 }

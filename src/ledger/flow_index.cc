@@ -37,7 +37,7 @@ bool share_a_row(const FlowEntry& entry, const FlowEntry& next) {
          entry.id.flow + 1 == next.id.flow;
 }
 
-std::string pack(FlowId id) {
+std::string pack_flow_id(FlowId id) {
   std::string bytes;
   Writer(bytes).fixed(id.log, sizeof(LogId));
   Writer(bytes).varint(id.flow);
@@ -119,7 +119,8 @@ void FlowIndexer::put_flows(raft::Batch& changes) {
     do {
       write_entry(out, *entry);
       if (entry->connection)
-        changes.put(connection_key(chain_, *entry->connection, entry->first_sequence), pack(entry->id));
+        changes.put(connection_key(chain_, *entry->connection, entry->first_sequence),
+                    pack_flow_id(entry->id));
       ++entry;
     } while (entry != flows.end() && share_a_row(entry[-1], *entry));
     changes.put(key, std::move(row));

@@ -30,7 +30,7 @@ Status create_key_file(const std::string& path, const Key& key) {
 
   const std::string line = key.to_hex() + "\n";
   Status status;
-  if (write(file, line.data(), line.size()) != std::ssize(line) || fsync(file) != 0) {
+  if (::write(file, line.data(), line.size()) != std::ssize(line) || fsync(file) != 0) {
     status = fail(Code::kIo, "cannot write {}: {}", path, std::strerror(errno));
     unlink(path.c_str());
   }

@@ -12,12 +12,13 @@ namespace {
 constexpr uint8_t kCopiedOption = 0x80;
 constexpr uint8_t kDestinationOptions = 60;
 
-void append(auto& to, Bytes bytes) { to.insert(to.end(), bytes.begin(), bytes.end()); }
+void append_to(auto& to, Bytes bytes) { to.insert(to.end(), bytes.begin(), bytes.end()); }
 
 void split_options(Bytes options, DatagramPart& part) {
   while (!options.empty()) {
     const Bytes option = take_option(options);
-    if (option[0] > kNoOperation) append((option[0] & kCopiedOption) != 0 ? part.shared : part.own, option);
+    if (option[0] > kNoOperation)
+      append_to((option[0] & kCopiedOption) != 0 ? part.shared : part.own, option);
   }
 }
 
@@ -32,7 +33,7 @@ boost::container::static_vector<DatagramPart, 2> DatagramPart::of(const Parsed& 
   if (packet.connection.family == 4) {
     split_options(body.subspan(kIpv4Size, packet.transport - kIpv4Size), part);
   } else {
-    append(part.shared, std::array<uint8_t, 3>{static_cast<uint8_t>(body[1] & 0x0f), body[2], body[3]});
+    append_to(part.shared, std::array<uint8_t, 3>{static_cast<uint8_t>(body[1] & 0x0f), body[2], body[3]});
     uint8_t type = body[6];
     for (size_t at = kIpv6Size; at < packet.transport;) {
       const size_t size = type == kFragmentHeader ? kFragmentHeaderSize : 8 + 8 * body[at + 1];
@@ -41,7 +42,7 @@ boost::container::static_vector<DatagramPart, 2> DatagramPart::of(const Parsed& 
         parts.push_back(part);
         parts.back().bytes = body.subspan(at);
       }
-      if (type != kFragmentHeader) append(part.shared, body.subspan(at + 1, size - 1));
+      if (type != kFragmentHeader) append_to(part.shared, body.subspan(at + 1, size - 1));
       type = body[at];
       at += size;
     }

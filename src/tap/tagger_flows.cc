@@ -12,7 +12,7 @@ constexpr Nanos kStoppedAfter = 100 * kMillisecond;
 constexpr uint32_t kThinPackets = 4;
 constexpr uint8_t kMostThinBlocks = 4;
 
-constexpr size_t kLead = 48;  // Packets whose flows are being fetched.
+constexpr size_t kPrefetchLead = 48;  // Packets whose flows are being fetched.
 
 }  // namespace
 
@@ -54,10 +54,10 @@ Opened Flows::open_block(Flow& flow, const PackedPackets& run, size_t index) {
 
 // Finds most of the flows, and fetches what the other packets will touch. The cache misses all overlap.
 std::array<Flows::Flow*, kMaxRunPackets> Flows::find_most(const PackedPackets& run) {
-  for (size_t i = 0; i < std::min(kLead, run.size()); ++i) flows_.prefetch_entry(run.sighting(i).tag);
+  for (size_t i = 0; i < std::min(kPrefetchLead, run.size()); ++i) flows_.prefetch_entry(run.sighting(i).tag);
   std::array<Flow*, kMaxRunPackets> found;
   for (size_t i = 0; i < run.size(); ++i) {
-    if (i + kLead < run.size()) flows_.prefetch_entry(run.sighting(i + kLead).tag);
+    if (i + kPrefetchLead < run.size()) flows_.prefetch_entry(run.sighting(i + kPrefetchLead).tag);
     found[i] = flows_.find_first(run.sighting(i).tag);
     if (found[i] != nullptr || policy_ != pb::FLOWS_AUTO) continue;
     probation_.prefetch(run.sighting(i).tag);

@@ -12,7 +12,7 @@ namespace {
 constexpr uint8_t kHasConnection = 1;
 constexpr uint8_t kIsCongestion = 2;
 
-enum Part : uint8_t { kFindings = 1, kBlocked = 2, kDoubt = 4, kHarmed = 8, kCounts = 16 };
+enum NotePart : uint8_t { kNotedFindings = 1, kBlocked = 2, kDoubt = 4, kHarmed = 8, kCounts = 16 };
 
 // What a checkpoint may hold, so that the ledger takes every verdict that is made from it.
 constexpr size_t kLongestPlace = 1024;
@@ -154,7 +154,7 @@ void Notes::tell_doubt(Verdict& verdict) const {
 
 void Notes::write(Writer& out) const {
   const bool counts = extras > 0 || policy_sends > 0 || silenced > 0;
-  out.fixed((has_findings() ? kFindings : 0) | (blocked_.empty() ? 0 : kBlocked) |
+  out.fixed((has_findings() ? kNotedFindings : 0) | (blocked_.empty() ? 0 : kBlocked) |
                 (reason_ != Reason::kNone ? kDoubt : 0) | (harmed_ ? kHarmed : 0) | (counts ? kCounts : 0),
             1);
   if (has_findings()) {
@@ -180,7 +180,7 @@ Notes Notes::read(Reader& in) {
   Notes notes;
   const uint64_t parts = in.fixed(1);
   notes.harmed_ = (parts & kHarmed) != 0;
-  if ((parts & kFindings) != 0) {
+  if ((parts & kNotedFindings) != 0) {
     notes.before_ = in.varint();
     notes.after_ = in.varint();
     for (size_t left = in.count(); left > 0 && in.ok(); --left) {

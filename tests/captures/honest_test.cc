@@ -2,13 +2,12 @@
 
 #include "packet/bytes.h"
 #include "tests/captures/fixture.h"
+#include "tests/packet/frames.h"
 
 namespace cw::test {
 namespace {
 
 using testing::IsEmpty;
-
-constexpr size_t kIp = packet::kEthernetSize;
 
 class Honest : public CaptureTest {
  protected:

@@ -2,7 +2,7 @@
 #include "lab/traffic/rewrite.h"
 #include "tests/captures/fixture.h"
 
-namespace cw::test {
+namespace cw::test::permissions_test {
 namespace {
 
 using lab::icmp_error;
@@ -223,4 +223,4 @@ TEST_F(Allowed, AnUnknownPermissionOrFunctionIsRefused) {
 }
 
 }  // namespace
-}  // namespace cw::test
+}  // namespace cw::test::permissions_test

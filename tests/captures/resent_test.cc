@@ -4,7 +4,7 @@
 #include "lab/traffic/rewrite.h"
 #include "tests/captures/changes.h"
 
-namespace cw::test {
+namespace cw::test::resent_test {
 namespace {
 
 using packet::kTcp;
@@ -256,4 +256,4 @@ TEST_F(BeforeANat, N461_ManyFramesAreSentAgainAfterAPacketOfItsOwn) {
 }
 
 }  // namespace
-}  // namespace cw::test
+}  // namespace cw::test::resent_test

@@ -3,7 +3,7 @@
 #include "raft/layout.h"
 #include "tests/control/fixture.h"
 
-namespace cw::fleet {
+namespace cw::fleet::replicas_test {
 namespace {
 
 using ::testing::HasSubstr;
@@ -338,4 +338,4 @@ TEST(Churn, EverythingComesIntoStepAndNoCommandIsLostOrRepeated) {
 }
 
 }  // namespace
-}  // namespace cw::fleet
+}  // namespace cw::fleet::replicas_test

@@ -5,7 +5,7 @@
 #include "ledger/history.h"
 #include "tests/gateway/fixture.h"
 
-namespace cw::node::test {
+namespace cw::node::test::report_test {
 namespace {
 
 using testing::Contains;
@@ -140,4 +140,4 @@ TEST_F(MonthlyReports, N2029_AreWholeOnlyIfTheGatewayHasHeardTheControllerSinceT
 }
 
 }  // namespace
-}  // namespace cw::node::test
+}  // namespace cw::node::test::report_test

@@ -6,7 +6,7 @@
 #include "lab/check/chain_checker.h"
 #include "lab/traffic/packet_builder.h"
 
-namespace cw::lab {
+namespace cw::lab::planted_test {
 namespace {
 
 constexpr Nanos kStart = 1'800'000'000 * kSecond;
@@ -261,4 +261,4 @@ TEST_P(PlantedError, IsCaught) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::planted_test

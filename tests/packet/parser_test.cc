@@ -3,7 +3,7 @@
 #include "packet/vxlan.h"
 #include "tests/packet/frames.h"
 
-namespace cw::test {
+namespace cw::test::parser_test {
 namespace {
 
 using namespace packet;
@@ -90,4 +90,4 @@ TEST(Vxlan, RefusesAShortOrUnflaggedHeader) {
 }
 
 }  // namespace
-}  // namespace cw::test
+}  // namespace cw::test::parser_test

@@ -2,7 +2,7 @@
 #include "tests/permit/played_function.h"
 
 // Packets that leave cut in other places.
-namespace cw::packet::played {
+namespace cw::packet::played::pieces_test {
 namespace {
 
 const Connection kSix = make_connection(kUdp, "fd00::5", 5353, "2001:db8::9", 53);
@@ -428,4 +428,4 @@ TEST(Fragments, N2424_APacketMayBeCutOnceItsFlagIsCleared) {
 }
 
 }  // namespace
-}  // namespace cw::packet::played
+}  // namespace cw::packet::played::pieces_test

@@ -6,7 +6,7 @@
 #include "lab/traffic/packet_builder.h"
 #include "packet/vxlan.h"
 
-namespace cw::node {
+namespace cw::node::tap_server_test {
 namespace {
 
 io::UdpSocket open_socket() { return std::move(*io::UdpSocket::open("127.0.0.1:0")); }
@@ -90,4 +90,4 @@ TEST_F(NamedEgress, H415_ASurveyCountsAnInlineChainsPackets) {
 }
 
 }  // namespace
-}  // namespace cw::node
+}  // namespace cw::node::tap_server_test

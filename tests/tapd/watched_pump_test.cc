@@ -5,7 +5,7 @@
 #include "tests/kernel/privilege.h"
 #include "tests/kernel/recording_sink.h"
 
-namespace cw::node {
+namespace cw::node::watched_pump_test {
 namespace {
 
 using kernel::Packet;
@@ -254,4 +254,4 @@ TEST_F(WatchedPumpTest, APlainPointAnywhereOnTheChainLeavesChatterOut) {
 }
 
 }  // namespace
-}  // namespace cw::node
+}  // namespace cw::node::watched_pump_test

@@ -16,7 +16,7 @@
 #include "tests/verify/playback.h"
 #include "tests/verify/reference.h"
 
-namespace cw::verify::histories {
+namespace cw::verify::histories::histories_test {
 namespace {
 
 constexpr size_t kCuts = 3;
@@ -199,4 +199,4 @@ TEST(OneHistory, OnRequest) {
 }
 
 }  // namespace
-}  // namespace cw::verify::histories
+}  // namespace cw::verify::histories::histories_test

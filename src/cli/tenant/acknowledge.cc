@@ -7,7 +7,7 @@
 namespace cw::cli {
 namespace {
 
-struct Options {
+struct AcknowledgeOptions {
   GatewayOptions gateway;
   std::string id;
   std::string note;
@@ -16,7 +16,7 @@ struct Options {
 };
 
 // A repeat does no harm, so each gateway gets a try.
-Result<int> acknowledge(const Options& options) {
+Result<int> acknowledge(const AcknowledgeOptions& options) {
   const auto client = options.gateway.connect();
   if (!client) return client.error();
   const std::string target = fmt::format("/v1/incidents/{}/acknowledgement", http::escape(options.id));
@@ -40,7 +40,7 @@ Result<int> acknowledge(const Options& options) {
 }  // namespace
 
 void add_acknowledge(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<AcknowledgeOptions>();
   CLI::App& command =
       *app.add_subcommand("acknowledge", "Mark an incident as seen, until it grows more severe or tenfold");
   command.add_option("ID", options->id, "The incident's id, as `incidents` shows it")->required();

@@ -8,7 +8,7 @@ namespace {
 
 using Json = ApiReader::Json;
 
-struct Options {
+struct ChainsOptions {
   GatewayOptions gateway;
   QueryFlags flags;
   bool json = false;
@@ -23,7 +23,7 @@ std::vector<std::string> row_of(const Json& chain) {
           chain.value("last_time", "")};
 }
 
-Result<int> list_chains(const Options& options) {
+Result<int> list_chains(const ChainsOptions& options) {
   auto api = ApiReader::open(options.gateway);
   if (!api) return api.error();
   http::Fields query = options.flags.fields();
@@ -48,7 +48,7 @@ Result<int> list_chains(const Options& options) {
 }  // namespace
 
 void add_chains(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<ChainsOptions>();
   CLI::App& command = *app.add_subcommand("chains", "List the chains that you can read, removed ones too");
   command.add_flag("--json", options->json, "Print each chain as one line of JSON");
   options->flags.add_tenant(command);

@@ -7,7 +7,7 @@ namespace {
 
 using Json = ApiReader::Json;
 
-std::string line_of(const Json& flow) {
+std::string flow_line(const Json& flow) {
   return fmt::format("{} {} {}", flow.at("first_time").get<std::string>(), flow.at("flow").get<std::string>(),
                      flow.at("summary").get<std::string>());
 }
@@ -16,7 +16,7 @@ std::string line_of(const Json& flow) {
 
 void add_flows(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("flows", "List a chain's flows");
-  make_chain_listing(command, "flows", {{"limit", std::to_string(ledger::kMaxReadFlows)}}, line_of)
+  make_chain_listing(command, "flows", {{"limit", std::to_string(ledger::kMaxReadFlows)}}, flow_line)
       .add_addresses(command);
 }
 

@@ -8,7 +8,7 @@ namespace {
 
 using Json = ApiReader::Json;
 
-std::string line_of(const Json& hour) {
+std::string hour_line(const Json& hour) {
   return fmt::format("{} {}", hour.at("hour").get<std::string>(), describe_counts(hour));
 }
 
@@ -23,7 +23,7 @@ std::string describe_counts(const Json& counts) {
 
 void add_hours(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("hours", "Count a chain's packets by hour and verdict");
-  QueryFlags& flags = make_chain_listing(command, "hours", {}, line_of);
+  QueryFlags& flags = make_chain_listing(command, "hours", {}, hour_line);
   flags.add(command, "--since", "From the hour of this time: 30d, or an RFC 3339 time")->type_name("WHEN");
   flags.add(command, "--until", "Only hours that begin before this")->type_name("WHEN");
 }

@@ -28,7 +28,7 @@ constexpr size_t kMaxRemembered = 10'000;
 constexpr int kLookAtPipeMs = 10;
 constexpr int kLooksOfAListing = 100;  // Its reader may be waiting for it to end.
 
-struct Options {
+struct IncidentsOptions {
   GatewayOptions gateway;
   QueryFlags flags;
   std::string cursor_file;
@@ -324,7 +324,7 @@ Status list(ApiReader& api, const http::Fields& query, IncidentPrinter& printer,
   return place.save(cursor, printer);
 }
 
-Result<int> list_incidents(const Options& options) {
+Result<int> list_incidents(const IncidentsOptions& options) {
   auto api = ApiReader::open(options.gateway);
   if (!api) return api.error();
   http::Fields query = options.flags.fields();
@@ -336,7 +336,8 @@ Result<int> list_incidents(const Options& options) {
   if (Status kept = place.keep_start(query); !kept) return kept.error();
   query["limit"] = std::to_string(ledger::kMaxReadIncidents);
   IncidentPrinter printer(options.json);
-  const Status done = (options.follow ? follow : list)(*api, query, printer, place);
+  const Status done =
+      options.follow ? follow(*api, query, printer, place) : list(*api, query, printer, place);
   if (!done) return done.error();
   return 0;
 }
@@ -344,7 +345,7 @@ Result<int> list_incidents(const Options& options) {
 }  // namespace
 
 void add_incidents(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<IncidentsOptions>();
   CLI::App& command =
       *app.add_subcommand("incidents", "Show tampering, lost coverage and changes of settings");
   command.add_flag("-f,--follow", options->follow, "Go on showing incidents as they happen");

@@ -13,9 +13,9 @@ namespace {
 
 using Json = ApiReader::Json;
 
-constexpr uint64_t kDefaultLast = 20;
+constexpr uint64_t kDefaultLastVerdicts = 20;
 
-struct Options {
+struct ObserveOptions {
   GatewayOptions gateway;
   QueryFlags flags;
   std::string chain;
@@ -28,7 +28,7 @@ struct Options {
 
 class Observer {
  public:
-  Observer(const Options& options, ApiReader& api, std::string path, http::Fields query)
+  Observer(const ObserveOptions& options, ApiReader& api, std::string path, http::Fields query)
       : options_(options),
         api_(api),
         path_(std::move(path)),
@@ -55,7 +55,7 @@ class Observer {
       resumed_at_ = std::strtoull(cursor.substr(cursor.find('.') + 1).c_str(), nullptr, 10);
     }
     if (options_.last || !(options_.all || given("since") || given("cursor"))) {
-      if (Status found = find_start(options_.last.value_or(kDefaultLast)); !found) return found;
+      if (Status found = find_start(options_.last.value_or(kDefaultLastVerdicts)); !found) return found;
     }
     return options_.follow ? follow() : list();
   }
@@ -169,7 +169,7 @@ class Observer {
     return {};
   }
 
-  const Options& options_;
+  const ObserveOptions& options_;
   ApiReader& api_;
   std::string path_;
   http::Fields query_;
@@ -183,7 +183,7 @@ class Observer {
   std::map<uint64_t, Json> findings_;  // By sequence number. Not yet shown.
 };
 
-Result<int> observe(Options& options) {
+Result<int> observe(ObserveOptions& options) {
   auto api = ApiReader::open(options.gateway);
   if (!api) return api.error();
   http::Fields query = options.flags.fields();
@@ -197,7 +197,7 @@ Result<int> observe(Options& options) {
 }  // namespace
 
 void add_observe(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<ObserveOptions>();
   CLI::App& command = *app.add_subcommand("observe", "Show a chain's verdicts");
   command.add_option("CHAIN", options->chain, "The chain; may be left out if there is only one");
   command.add_flag("-f,--follow", options->follow, "Go on showing verdicts as they are saved");

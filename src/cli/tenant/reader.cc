@@ -27,7 +27,7 @@ constexpr std::chrono::milliseconds kRetryPause(200);
 constexpr Nanos kLongestSilence = 1200 * kMillisecond;  // A gateway speaks at least twice a second.
 constexpr Nanos kLateLine = 500 * kMillisecond;
 
-Error refusal_of(const http::Response& response) {
+Error read_error_of(const http::Response& response) {
   const Json body = Json::parse(response.body, nullptr, false);
   const bool passing = response.status == 429 || response.status >= 500;
   const std::string fallback = fmt::format("the gateway answered with status {}", response.status);
@@ -172,7 +172,7 @@ Result<std::string> ApiReader::fetch(std::string_view path, const http::Fields& 
       --failed_tries_;
       return std::move(response->body);
     }
-    Error error = response ? refusal_of(*response) : response.error();
+    Error error = response ? read_error_of(*response) : response.error();
     if (is_in_vain(error, tries, began)) return error;
   }
 }
@@ -261,7 +261,7 @@ Status ApiReader::follow(std::string_view path, http::Fields query,
     if (leaves) client_->move_on();
     if (leaves || misled) continue;
     Error error = fail(Code::kUnavailable, "the gateway ended the stream");
-    if (!response || response->status != 200) error = response ? refusal_of(*response) : response.error();
+    if (!response || response->status != 200) error = response ? read_error_of(*response) : response.error();
     if (ended) error = why_refused(path, query);
     if (error.code != Code::kUnavailable) return error;
     notice.cut_off(error.message);
@@ -273,7 +273,7 @@ Error ApiReader::why_refused(std::string_view path, http::Fields query) {
   for (const char* name : {"follow", "last", "waited"}) query.erase(name);
   query["limit"] = "1";
   const auto response = ask(path, query, kLongestSilence);
-  if (response && response->status != 200) return refusal_of(*response);
+  if (response && response->status != 200) return read_error_of(*response);
   return fail(Code::kUnavailable, "the gateway ended the stream");
 }
 
@@ -289,7 +289,7 @@ Status ApiReader::download(std::string_view path, const http::Fields& query,
     const auto response = ask(path, query, kLongestSearch,
                               [&](std::string_view line) { return static_cast<bool>(got = on_line(line)); });
     if (got && (!response || response->status != 200))
-      got = response ? refusal_of(*response) : response.error();
+      got = response ? read_error_of(*response) : response.error();
     if (got || is_in_vain(got.error(), tries, began)) return got;
   }
 }

@@ -8,7 +8,7 @@ namespace cw::node::tenant {
 namespace {
 
 constexpr Nanos kPollPause = 200 * kMillisecond;
-constexpr size_t kBytesPerLook = 16;  // What it costs to match an incident against a filter.
+constexpr size_t kBytesPerIncidentLook = 16;  // What it costs to match an incident against a filter.
 
 // The rest of a share's queue for a group is left to its poll, its verdicts and its exports.
 constexpr size_t kOwnReadsAtOnce = kReadsWaiting * 3 / 4;
@@ -221,7 +221,7 @@ void IncidentFollowers::give(const FeedPage& page, Lines& lines, IncidentStream&
   FeedQuery& query = stream.query_;
   if (query.chain) stream.end_if_freed(*query.chain);
   const std::set<ChainId> own = named_chains(query);
-  stream.spend(page.items.size() * kBytesPerLook);
+  stream.spend(page.items.size() * kBytesPerIncidentLook);
   for (size_t i = 0; i < page.items.size(); ++i) {
     const FeedItem& item = page.items[i];
     if (!is_news(item, query, own)) continue;

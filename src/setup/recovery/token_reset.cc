@@ -14,8 +14,8 @@
 namespace cw::node {
 namespace {
 
-constexpr int kBeatsBetweenLooks = kSecond / raft::kBeat;
-constexpr Nanos kPatience = 20 * kSecond;
+constexpr int kBeatsBetweenResets = kSecond / raft::kBeat;
+constexpr Nanos kResetPatience = 20 * kSecond;
 
 bool is_locked(const std::filesystem::path& file) {
   std::error_code ignored;
@@ -44,7 +44,7 @@ Status reset_operator_token(const Settings& settings, std::string_view token) {
   const auto waiting = io::lock_file(lock_of(file, hash));
   if (Status left = waiting ? io::write_file(file, hash) : waiting.error(); !left) return left;
   std::error_code ignored;
-  for (const Nanos deadline = io::monotonic_now() + kPatience; io::monotonic_now() < deadline;) {
+  for (const Nanos deadline = io::monotonic_now() + kResetPatience; io::monotonic_now() < deadline;) {
     if (!exists(lock_of(file, hash), ignored)) return {};
     std::this_thread::sleep_for(std::chrono::milliseconds(50));
   }
@@ -55,7 +55,7 @@ Status reset_operator_token(const Settings& settings, std::string_view token) {
 
 void take_token_resets(Runtime& runtime, control::Client& client, const std::filesystem::path& file) {
   const auto look_again = [&runtime, &client, file] {
-    raft::after_beats(runtime, kBeatsBetweenLooks,
+    raft::after_beats(runtime, kBeatsBetweenResets,
                       [&runtime, &client, file] { take_token_resets(runtime, client, file); });
   };
   const auto hash = io::read_file(file);

@@ -34,7 +34,7 @@ pb::Chain path_of(pb::Chain chain) {
     function.clear_may_drop();
     function.clear_may_send();
     for (const std::string& text : std::exchange(*function.mutable_allow(), {})) {
-      const Result<Allowance> allowed = parse_allowance(text);
+      const auto allowed = parse_allowance(text);
       if (!allowed || (allowed->permission & (kDrop | kSend)) != 0) function.add_allow(text);
     }
   }

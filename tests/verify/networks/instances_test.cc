@@ -4,7 +4,7 @@
 #include "base/verdict_text.h"
 #include "lab/rig/network_rig.h"
 
-namespace cw::lab {
+namespace cw::lab::instances_test {
 namespace {
 
 using testing::AnyOf;
@@ -299,4 +299,4 @@ TEST_F(Instances, RoutedLinksAreCleanAndHideNoChange) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::instances_test

@@ -1,7 +1,7 @@
 // A link alters the first of several tries, whose retries then take its place.
 #include "tests/verify/verdicts/expect.h"
 
-namespace cw::lab {
+namespace cw::lab::altered_retries_test {
 namespace {
 
 // At some of these moments a block ends within the run that has the altered packet.
@@ -20,4 +20,4 @@ TEST(AlteredRetries, N2501_TheFindingIsNotPutInALaterBlock) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::altered_retries_test

@@ -5,7 +5,7 @@
 
 #include "tests/verify/verdicts/expect.h"
 
-namespace cw::lab {
+namespace cw::lab::audit_test {
 namespace {
 
 using testing::Contains;
@@ -384,4 +384,4 @@ TEST_F(DroppedTwin, IsWrittenOffOnlyByARecordThatCoversItsTime) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::audit_test

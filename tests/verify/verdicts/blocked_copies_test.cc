@@ -1,7 +1,7 @@
 // A firewall blocks a packet, and a link leads its copy round that firewall.
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::blocked_copies_test {
 namespace {
 
 constexpr uint32_t kCopied = 1'000'000;
@@ -27,4 +27,4 @@ TEST(BlockedCopies, N1425_GiveACopysBlockItsReason) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::blocked_copies_test

@@ -3,7 +3,7 @@
 
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::changes_test {
 namespace {
 
 using testing::ElementsAre;
@@ -245,4 +245,4 @@ INSTANTIATE_TEST_SUITE_P(Seeds, CutOff, testing::Range<uint64_t>(1, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, Changes, testing::Range<uint64_t>(1, 5));
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::changes_test

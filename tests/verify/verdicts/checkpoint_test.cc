@@ -4,7 +4,7 @@
 
 #include <boost/algorithm/hex.hpp>
 
-namespace cw::verify {
+namespace cw::verify::checkpoint_test {
 namespace {
 
 using Cursors = std::vector<recover::Place::Point>;
@@ -112,4 +112,4 @@ TEST(Mark, BothFormatsAreRead) {
 }
 
 }  // namespace
-}  // namespace cw::verify
+}  // namespace cw::verify::checkpoint_test

@@ -1,7 +1,7 @@
 // A declared queue loses packets while links tamper, nodes die and keys change.
 #include "tests/verify/verdicts/expect.h"
 
-namespace cw::lab {
+namespace cw::lab::congestion_test {
 namespace {
 
 void suffer(Rig& rig, sim::Dice dice) {
@@ -44,4 +44,4 @@ TEST(Congestion, ExplainsMostOfItsOwnDropsAndNoMoreUnderFaults) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::congestion_test

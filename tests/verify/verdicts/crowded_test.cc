@@ -4,7 +4,7 @@
 #include "lab/rig/rig.h"
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::crowded_test {
 namespace {
 
 using testing::ElementsAre;
@@ -102,4 +102,4 @@ TEST(PausedTaps, K30_EachRerouteIsToldOnceAndAsNoInjection) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::crowded_test

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace cw::verify {
+namespace cw::verify::dark_ends_test {
 namespace {
 
 using recover::Trace;
@@ -39,4 +39,4 @@ TEST(DarkEnds, HaveNoLengthWhereNothingDatesThose) {
 TEST(DarkEnds, AreNotToldIfAKeptPacketHasTurnedUp) { EXPECT_EQ(ends_of("00xxx", 1).dark_tail, DarkEnd()); }
 
 }  // namespace
-}  // namespace cw::verify
+}  // namespace cw::verify::dark_ends_test

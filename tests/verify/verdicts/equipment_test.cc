@@ -2,7 +2,7 @@
 #include "lab/traffic/rewrite.h"
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::equipment_test {
 namespace {
 
 using testing::ElementsAre;
@@ -96,4 +96,4 @@ TEST(Equipment, ALinkMayGiveFragmentsNewIdsOnlyIfTheChainSaysSo) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::equipment_test

@@ -2,7 +2,7 @@
 #include "base/text.h"
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::extras_test {
 namespace {
 
 using testing::ElementsAre;
@@ -166,4 +166,4 @@ TEST(LinkTalk, K8_ALinksOwnIsCountedOrElseChecked) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::extras_test

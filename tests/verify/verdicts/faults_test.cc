@@ -1,7 +1,7 @@
 #include "base/verdict_text.h"
 #include "tests/verify/verdicts/expect.h"
 
-namespace cw::lab {
+namespace cw::lab::faults_test {
 namespace {
 
 TamperSettings some_tampering() { return {.packets = 0.002, .strays = 0.5}; }
@@ -476,4 +476,4 @@ TEST(Freshness, NoChainIsBehindInSteadyState) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::faults_test

@@ -2,7 +2,7 @@
 
 #include "tests/verify/verdicts/expect.h"
 
-namespace cw::lab {
+namespace cw::lab::folding_test {
 namespace {
 
 constexpr Shares kQueries{.dns = 1, .rtp = 0, .tcp = 0};
@@ -303,4 +303,4 @@ TEST_P(Handover, CostsNoVerdictOfChainsThatTranslate) {
 INSTANTIATE_TEST_SUITE_P(Folding, Handover, testing::Combine(testing::Bool(), testing::Range(0, 4)));
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::folding_test

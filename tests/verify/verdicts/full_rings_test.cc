@@ -4,7 +4,7 @@
 #include "lab/check/findings.h"
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::full_rings_test {
 namespace {
 
 constexpr uint32_t kDropped = 999'999;
@@ -94,4 +94,4 @@ TEST(FullRings, K19_ADropBesideTwoLapsesIsLikeliestADrop) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::full_rings_test

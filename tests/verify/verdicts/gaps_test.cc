@@ -2,7 +2,7 @@
 #include "base/verdict_text.h"
 #include "tests/verify/verdicts/expect.h"
 
-namespace cw::lab {
+namespace cw::lab::gaps_test {
 namespace {
 
 constexpr Offer kQuery{.src = 0xc6120001, .dest = 0xc6120002, .src_port = 5353, .dest_port = 53, .size = 90};
@@ -175,4 +175,4 @@ TEST(Strays, TheirTimesHoldTheTrueOneHoweverRoughlyTheClockIsKnown) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::gaps_test

@@ -4,7 +4,7 @@
 #include "tests/verify/verdicts/stock_firewall.h"
 
 // Whose block is told, where the firewall changes packets or drops some by policy.
-namespace cw::lab {
+namespace cw::lab::harmed_pieces_test {
 namespace {
 
 using Datagram = PlayedChain::Datagram;
@@ -331,4 +331,4 @@ TEST(Vlans, F64_AFlowOfTwoIsNamedAfterNeither) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::harmed_pieces_test

@@ -3,7 +3,7 @@
 
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::held_packets_test {
 namespace {
 
 using testing::ElementsAre;
@@ -368,4 +368,4 @@ TEST(HeldPackets, NoneIsTakenForABlockedOneThatWasAltered) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::held_packets_test

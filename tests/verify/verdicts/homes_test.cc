@@ -2,7 +2,7 @@
 #include "tests/verify/verdicts/expect.h"
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::homes_test {
 namespace {
 
 using Datagram = PlayedChain::Datagram;
@@ -103,4 +103,4 @@ TEST_P(LongStall, AnInjectionIsNotToldInABlockThatLeftLongBefore) {
 INSTANTIATE_TEST_SUITE_P(, LongStall, testing::Values(0, 200, 400));
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::homes_test

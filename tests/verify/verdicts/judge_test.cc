@@ -6,7 +6,7 @@
 #include "tap/tagger_settings.h"
 #include "verify/limits.h"
 
-namespace cw::verify {
+namespace cw::verify::judge_test {
 namespace {
 
 using testing::ElementsAre;
@@ -117,4 +117,4 @@ TEST_F(Judging, N1422_ALostRunIsOfUnknownContentsToTheNextOwnerToo) {
 }
 
 }  // namespace
-}  // namespace cw::verify
+}  // namespace cw::verify::judge_test

@@ -6,7 +6,7 @@
 #include "tests/verify/verdicts/expect.h"
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::junk_test {
 namespace {
 
 using Datagram = PlayedChain::Datagram;
@@ -172,4 +172,4 @@ TEST_F(Junk, H902_IsToldThoughItsBacklogIsSkipped) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::junk_test

@@ -3,7 +3,7 @@
 
 #include "tests/verify/verdicts/keepalive_story.h"
 
-namespace cw::lab {
+namespace cw::lab::keepalives_test {
 namespace {
 
 using testing::ElementsAre;
@@ -307,4 +307,4 @@ TEST(Keepalives, G12_OneOnASlowPathIsNotAccusedAfterRestarts) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::keepalives_test

@@ -4,7 +4,7 @@
 #include "tests/verify/verdicts/expect.h"
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::keeping_up_test {
 namespace {
 
 constexpr Nanos kLook = 20 * kMillisecond;
@@ -390,4 +390,4 @@ TEST_P(TapRestart, ReadersAreSoonCurrentAgain) {
 INSTANTIATE_TEST_SUITE_P(, TapRestart, testing::Combine(testing::Values(2, 200, 2000), testing::Range(0, 5)));
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::keeping_up_test

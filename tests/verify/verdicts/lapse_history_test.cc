@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace cw::verify {
+namespace cw::verify::lapse_history_test {
 namespace {
 
 using testing::ElementsAre;
@@ -72,4 +72,4 @@ TEST_F(Lapses, ThatAreMergedExcuseNoTimeBetweenThem) {
 }
 
 }  // namespace
-}  // namespace cw::verify
+}  // namespace cw::verify::lapse_history_test

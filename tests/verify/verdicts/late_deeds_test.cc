@@ -6,7 +6,7 @@
 #include "tests/verify/verdicts/expect.h"
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::late_deeds_test {
 namespace {
 
 using testing::ElementsAre;
@@ -183,4 +183,4 @@ TEST(AMoveAmidReordering, CostsNoPacketItsArrival) { EXPECT_THAT(findings_after_
 TEST(AMoveAmidReordering, N472_CostsNoCopyItsArrival) { EXPECT_THAT(findings_after_a_move(true), IsEmpty()); }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::late_deeds_test

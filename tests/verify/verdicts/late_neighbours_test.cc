@@ -2,7 +2,7 @@
 #include "lab/check/findings.h"
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::late_neighbours_test {
 namespace {
 
 using testing::AnyOf;
@@ -55,4 +55,4 @@ TEST(LateNeighbours, OfOneThatALinkAltersAreOnlyDropped) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::late_neighbours_test

@@ -3,7 +3,7 @@
 
 #include "tests/verify/verdicts/expect.h"
 
-namespace cw::lab {
+namespace cw::lab::lateness_test {
 namespace {
 
 constexpr Nanos kBehind = 2 * kSecond;
@@ -78,4 +78,4 @@ TEST_F(HeavyChain, Open_K58_K63_LosesOnlyWhatItsTapsLost) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::lateness_test

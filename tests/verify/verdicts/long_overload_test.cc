@@ -4,7 +4,7 @@
 #include "lab/check/findings.h"
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::long_overload_test {
 namespace {
 
 using Datagram = PlayedChain::Datagram;
@@ -92,4 +92,4 @@ TEST_P(LongFlood, K22_APacketThatIsHeldPastTheLimitIsCountedOnce) {
 INSTANTIATE_TEST_SUITE_P(Gaps, LongFlood, testing::Values(8 * kMicrosecond));
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::long_overload_test

@@ -1,7 +1,7 @@
 // A tap that is paused for seconds, while the limits of the packets before it wait too.
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::long_pauses_test {
 namespace {
 
 using Datagram = PlayedChain::Datagram;
@@ -69,4 +69,4 @@ TEST(LongPauses, N714_ADropBeforeThePauseIsToldAtItsOwnTime) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::long_pauses_test

@@ -5,7 +5,7 @@
 #include "tests/verify/verdicts/expect.h"
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::lost_logs_test {
 namespace {
 
 using Datagram = PlayedChain::Datagram;
@@ -151,4 +151,4 @@ TEST(RecordAfterAPowerCut, CoversTheLostTimeByBothClocksAndLittleMore) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::lost_logs_test

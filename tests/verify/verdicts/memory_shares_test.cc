@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace cw::verify {
+namespace cw::verify::memory_shares_test {
 namespace {
 
 TEST(MemoryShares, OneTenantGetsHalfAndGivesUpItsLargestChain) {
@@ -37,4 +37,4 @@ TEST(MemoryShares, OneTenantsExcessCostsAnotherNothing) {
 }
 
 }  // namespace
-}  // namespace cw::verify
+}  // namespace cw::verify::memory_shares_test

@@ -2,7 +2,7 @@
 #include "tests/verify/verdicts/expect.h"
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::mistaken_returns_test {
 namespace {
 
 using Datagram = PlayedChain::Datagram;
@@ -62,4 +62,4 @@ TEST(AMistakenReturn, ThatArrivesCostsItsBlockNothing) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::mistaken_returns_test

@@ -3,7 +3,7 @@
 #include "lab/traffic/random.h"
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::mixed_troubles_test {
 namespace {
 
 using Datagram = PlayedChain::Datagram;
@@ -171,4 +171,4 @@ TEST(MixedTroubles, EachInjectionIsToldOnceWithPauses) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::mixed_troubles_test

@@ -3,7 +3,7 @@
 #include "permit/change.h"
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::new_keys_test {
 namespace {
 
 using testing::ElementsAre;
@@ -183,4 +183,4 @@ TEST(NewKeys, AShifterIsStillToldWhatItDoesAfterOne) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::new_keys_test

@@ -4,7 +4,7 @@
 #include "tests/verify/verdicts/expect.h"
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::next_owner_test {
 namespace {
 
 using Datagram = PlayedChain::Datagram;
@@ -153,4 +153,4 @@ TEST(SlowIds, NorIfTheLastOwnerPairedACopyWrongly) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::next_owner_test

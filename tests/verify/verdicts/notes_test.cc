@@ -4,7 +4,7 @@
 
 #include "base/verdict_text.h"
 
-namespace cw::verify {
+namespace cw::verify::notes_test {
 namespace {
 
 TEST(Notes, ATamperedBlockKeepsItsSilentFunctionForTheLedgerAlone) {
@@ -45,4 +45,4 @@ TEST(Notes, TheReasonDoesNotDependOnTheOrderOfTheDoubts) {
 }
 
 }  // namespace
-}  // namespace cw::verify
+}  // namespace cw::verify::notes_test

@@ -8,7 +8,7 @@
 #include "tests/verify/verdicts/expect.h"
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::open_bugs_test {
 namespace {
 
 using testing::ElementsAre;
@@ -253,4 +253,4 @@ TEST(Jamming, Open_K90_WithDenseTamperingLeavesVerdictsOnTime) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::open_bugs_test

@@ -1,7 +1,7 @@
 // A witness with no log of the chain's settings still sends packets the same way, since a path never changes.
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::other_settings_test {
 namespace {
 
 class OtherSettings : public testing::Test {
@@ -40,4 +40,4 @@ TEST_F(OtherSettings, DoNotExistIfTheChainHasNeverChanged) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::other_settings_test

@@ -5,7 +5,7 @@
 #include "ledger/page.h"
 #include "raft/types.h"
 
-namespace cw::verify {
+namespace cw::verify::outbox_test {
 namespace {
 
 struct SlowSink final : VerdictSink {
@@ -54,4 +54,4 @@ TEST(Outbox, BacklogOfLargeVerdictsGoesInBatchesThatTheLedgerTakes) {
 }
 
 }  // namespace
-}  // namespace cw::verify
+}  // namespace cw::verify::outbox_test

@@ -2,7 +2,7 @@
 #include "lab/check/findings.h"
 #include "tests/verify/verdicts/expect.h"
 
-namespace cw::lab {
+namespace cw::lab::overload_test {
 namespace {
 
 // The stall lets go of more packets at once than may pass a missing one, but all in their order.
@@ -145,4 +145,4 @@ TEST(Overload, ARunsLastPacketThatIsAlteredAfterAStallIsNoDropAndInjection) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::overload_test

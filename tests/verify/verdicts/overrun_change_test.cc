@@ -1,7 +1,7 @@
 // Taps' logs overrun while a checkpoint reaches back across a change of settings.
 #include "tests/verify/verdicts/expect.h"
 
-namespace cw::lab {
+namespace cw::lab::overrun_change_test {
 namespace {
 
 // A tap cuts its biggest log first, so the short one from before the change outlasts the start of the next.
@@ -26,4 +26,4 @@ TEST(OverrunAfterAChange, N2500_TheEarlierLogIsNotCountedAgain) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::overrun_change_test

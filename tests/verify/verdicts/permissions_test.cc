@@ -3,7 +3,7 @@
 #include "tests/verify/verdicts/played_chain.h"
 #include "tests/verify/verdicts/stock_firewall.h"
 
-namespace cw::lab {
+namespace cw::lab::permissions_test {
 namespace {
 
 uint64_t total(Rig& rig, uint32_t Verdict::* count) {
@@ -222,4 +222,4 @@ TEST(Permissions, N2803_AFunctionMayRejectWhatItsChainDoesNotSelect) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::permissions_test

@@ -2,7 +2,7 @@
 #include "lab/check/findings.h"
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::played_hops_test {
 namespace {
 
 using testing::ElementsAre;
@@ -184,4 +184,4 @@ TEST(PlayedHops, WhatPassedABlindExitCannotBeReplayedUnseen) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::played_hops_test

@@ -5,7 +5,7 @@
 #include "lab/sim/process.h"
 #include "lab/sim/world.h"
 
-namespace cw::verify {
+namespace cw::verify::poll_schedule_test {
 namespace {
 
 using testing::ElementsAre;
@@ -73,4 +73,4 @@ TEST_F(Schedule, NeverNamesAChainThatHasGoneIdle) {
 }
 
 }  // namespace
-}  // namespace cw::verify
+}  // namespace cw::verify::poll_schedule_test

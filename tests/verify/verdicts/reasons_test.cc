@@ -2,7 +2,7 @@
 
 #include "tests/verify/verdicts/expect.h"
 
-namespace cw::lab {
+namespace cw::lab::reasons_test {
 namespace {
 
 double share_with(Reason reason, const Rig::Settings& settings) {
@@ -26,4 +26,4 @@ TEST(Reasons, U43_AChainThatMayNotBeHeldIsNotCalledNoisy) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::reasons_test

@@ -1,7 +1,7 @@
 // Senders repeat packets byte for byte. No block that may hold the touched copy is vouched for.
 #include "tests/verify/verdicts/expect.h"
 
-namespace cw::lab {
+namespace cw::lab::repeats_test {
 namespace {
 
 // In some of these the repeat begins the witness's next run, so that the run before it adds up.
@@ -81,4 +81,4 @@ TEST(Repeats, AReplayTellsCopiesApartAsTheFirstPassDid) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::repeats_test

@@ -5,7 +5,7 @@
 
 #include "tests/verify/verdicts/expect.h"
 
-namespace cw::lab {
+namespace cw::lab::restart_cost_test {
 namespace {
 
 // In seconds of the reference mix. The tap is away for 200 ms, unless there is none.
@@ -37,4 +37,4 @@ TEST(RestartCost, N1443_IsUnderTwoSeconds) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::restart_cost_test

@@ -1,6 +1,6 @@
 #include "tests/verify/verdicts/expect.h"
 
-namespace cw::lab {
+namespace cw::lab::rough_path_test {
 namespace {
 
 class RoughPath : public testing::TestWithParam<double> {
@@ -142,4 +142,4 @@ TEST(LatePackets, OneHeldPastTheLimitIsADropAndNotAlsoAnInjection) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::rough_path_test

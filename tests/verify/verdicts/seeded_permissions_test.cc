@@ -3,7 +3,7 @@
 #include "tests/verify/verdicts/stock_firewall.h"
 
 // An honest firewall with each set of permissions, through queues, reordering, new keys and restarts.
-namespace cw::lab {
+namespace cw::lab::seeded_permissions_test {
 namespace {
 
 using Datagram = PlayedChain::Datagram;
@@ -243,4 +243,4 @@ TEST(SeededStories, PiecesMayLeaveOutOfOrderAfterASynThatTaughtNothing) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::seeded_permissions_test

@@ -3,7 +3,7 @@
 #include "tap/pull_service.h"
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::shed_orders_test {
 namespace {
 
 using testing::Each;
@@ -112,4 +112,4 @@ TEST_F(ShedOrders, GoToEveryTapWhileOneOfThemIsOverloaded) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::shed_orders_test

@@ -4,7 +4,7 @@
 #include "lab/check/findings.h"
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::shed_test {
 namespace {
 
 using testing::ElementsAre;
@@ -188,4 +188,4 @@ TEST_P(SheddingCopies, AccusesNobody) {
 INSTANTIATE_TEST_SUITE_P(Periods, SheddingCopies, testing::Values(1, 64, 1000, 30'000));
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::shed_test

@@ -3,7 +3,7 @@
 
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::slow_hops_test {
 namespace {
 
 using Datagram = PlayedChain::Datagram;
@@ -95,4 +95,4 @@ TEST(SlowHops, ARetryThatIsDroppedAfterARestartIsNotVouchedFor) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::slow_hops_test

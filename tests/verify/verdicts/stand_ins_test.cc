@@ -3,7 +3,7 @@
 #include "lab/check/findings.h"
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::stand_ins_test {
 namespace {
 
 using testing::IsEmpty;
@@ -253,4 +253,4 @@ TEST(StandIns, APacketThatOvertakesOthersInTheFirewallIsNone) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::stand_ins_test

@@ -5,7 +5,7 @@
 #include "lab/check/findings.h"
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::stream_timing_test {
 namespace {
 
 using testing::IsEmpty;
@@ -185,4 +185,4 @@ TEST(StreamTiming, ARestartBesideAHopExcusesOnlyWhatThatCouldHold) { EXPECT_GE(r
 TEST(StreamTiming, K31_ARestartBesideAHopExcusesNoLaterReplay) { EXPECT_EQ(replays_told(1, 1), 1); }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::stream_timing_test

@@ -9,7 +9,7 @@
 #include "tests/verify/verdicts/played_chain.h"
 #include "verify/checkpoint.h"
 
-namespace cw::lab {
+namespace cw::lab::streams_test {
 namespace {
 
 using testing::ElementsAre;
@@ -410,4 +410,4 @@ TEST(Streams, AnInjectionAmongDuplicateAcksDelaysNoVerdict) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::streams_test

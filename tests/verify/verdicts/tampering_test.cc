@@ -1,6 +1,6 @@
 #include "tests/verify/verdicts/expect.h"
 
-namespace cw::lab {
+namespace cw::lab::tampering_test {
 namespace {
 
 class EachPolicyAndRate : public testing::TestWithParam<std::tuple<pb::FlowPolicy, double>> {
@@ -141,4 +141,4 @@ TEST(Verdicts, AModificationOnTheFirstLinkIsProvedInTimeWithNoReplay) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::tampering_test

@@ -1,6 +1,6 @@
 #include "tests/verify/verdicts/expect.h"
 
-namespace cw::lab {
+namespace cw::lab::tap_link_test {
 namespace {
 
 TEST(TapLink, BacksOffFromADeadTapAndFindsItAgain) {
@@ -176,4 +176,4 @@ TEST_F(LinkAlone, ATenantsQuestionDoesNotWaitBehindAnothersThousands) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::tap_link_test

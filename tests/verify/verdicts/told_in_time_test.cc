@@ -1,7 +1,7 @@
 // What slow functions, bypasses and floods of loss do to how soon a tenant is told.
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::told_in_time_test {
 namespace {
 
 using Datagram = PlayedChain::Datagram;
@@ -76,4 +76,4 @@ TEST(ToldInTime, G13_ForgeriesAreToldAfterALinkHasDroppedSeventyThousandPackets)
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::told_in_time_test

@@ -3,7 +3,7 @@
 #include "lab/check/findings.h"
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::trusted_runs_test {
 namespace {
 
 using Datagram = PlayedChain::Datagram;
@@ -49,4 +49,4 @@ TEST(TrustedRun, HidesNoAlteredCopyOfAPacketInTheBlockBefore) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::trusted_runs_test

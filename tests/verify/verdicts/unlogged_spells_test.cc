@@ -1,6 +1,6 @@
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::unlogged_spells_test {
 namespace {
 
 using LapseKind = tap::Lapse::Kind;
@@ -150,4 +150,4 @@ TEST(UnloggedSpells, ADoubtExcusesNoDrop) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::unlogged_spells_test

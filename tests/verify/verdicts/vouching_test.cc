@@ -3,7 +3,7 @@
 #include "lab/traffic/rewrite.h"
 #include "tests/verify/verdicts/played_chain.h"
 
-namespace cw::lab {
+namespace cw::lab::vouching_test {
 namespace {
 
 using testing::ElementsAre;
@@ -257,4 +257,4 @@ TEST(Vouching, AKeepaliveBehindANatOutlivesTheExitsRestart) {
 }
 
 }  // namespace
-}  // namespace cw::lab
+}  // namespace cw::lab::vouching_test

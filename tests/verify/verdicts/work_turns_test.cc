@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace cw::verify {
+namespace cw::verify::work_turns_test {
 namespace {
 
 // A thread on which work takes time. Its timers run late by that much.
@@ -113,4 +113,4 @@ TEST_F(Turns, AForgottenChainIsLeftAlone) {
 }
 
 }  // namespace
-}  // namespace cw::verify
+}  // namespace cw::verify::work_turns_test
