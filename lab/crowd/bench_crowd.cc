@@ -181,7 +181,7 @@ class Run {
     figures_["needless_moves"] = total(&Scoreboard::Row::needless_moves);
     figures_["verdicts_lost"] = lost;
     figures_["wrong_verdicts"] = tally.wrong;
-    if (tally.wrong > 0) figures_["example"] = tally.example;
+    if (tally.wrong > 0) figures_["examples"] = {tally.example};
     return lost == 0 && tally.wrong == 0;
   }
 

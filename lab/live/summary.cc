@@ -224,7 +224,12 @@ Figures timeline_of(const Tally& tally) {
 }
 
 void print_figures(const Figures& figures, bool json) {
-  if (json) return fmt::print("{}\n", figures.dump(-1, ' ', false, Figures::error_handler_t::replace));
+  if (json) {
+    // A script may keep only some figures, and a wrong verdict cannot be traced without these.
+    for (const Figures& line : figures.value("examples", Figures::array()))
+      fmt::print(stderr, "wrong: {}\n", line.get<std::string>());
+    return fmt::print("{}\n", figures.dump(-1, ' ', false, Figures::error_handler_t::replace));
+  }
   for (const auto& [name, value] : figures.items()) {
     if (!value.is_array()) fmt::print("{:<33} {}\n", name, value.dump());
     if (!value.is_array()) continue;
