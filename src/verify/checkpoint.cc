@@ -12,7 +12,7 @@ namespace {
 constexpr uint8_t kMarkFormat = 2;
 constexpr uint8_t kSeveralMarksFormat = 3;  // Its taggers have the numbers 0, 1 and so on.
 constexpr uint8_t kNumberedMarksFormat = 4;
-constexpr uint8_t kCheckpointFormat = 6;
+constexpr uint8_t kCheckpointFormat = 7;
 
 constexpr Nanos kLongestOpen = 1600 * kMillisecond;
 
@@ -201,7 +201,7 @@ bool read_own_part(Reader& in, uint8_t format, size_t points, Checkpoint& checkp
   read_list(in, (parts & kStrays) != 0, checkpoint.strays,
             [&] { return Stray{read_time(in), read_time(in), Notes::read(in)}; });
   read_list(in, (parts & kRecorded) != 0, checkpoint.recorded_until, [&] { return in.zigzag(); });
-  if (format >= 6 && (parts & kLeftovers) != 0) checkpoint.leftovers = Leftovers::read(in);
+  if (format >= 6 && (parts & kLeftovers) != 0) checkpoint.leftovers = Leftovers::read(in, format);
   return (parts & kOthers) != 0;
 }
 

@@ -32,6 +32,7 @@ Checkpoint full_checkpoint() {
           .findings = {{finding, decide::Packet{{}, 75, 6}, true, true, {{1, 0}, 7, -9, -8}, -10, 3}},
           .strays = {{5, 6, notes}},
           .recorded_until = {kLongAgo, 9003},
+          .leftovers = {77, {{"firewall", "witness", {4, 5}, kSecond, 2 * kSecond, {"udp port 53"}}}},
           .clocks = {1'800'000'000'000, 3, {{0xfeedface, 1'799'000'000'000}, {7, -5}}, 250, -40}};
 }
 
@@ -82,10 +83,21 @@ TEST(Checkpoint, FormatFourGivesItsCursorsAndClocks) {
                                .clocks = full_checkpoint().clocks}));
 }
 
+TEST(Checkpoint, FormatSixHasLeftoversWithNoSelectors) {
+  Checkpoint expected = full_checkpoint();
+  expected.leftovers.parts.front().selectors.clear();
+  std::string bytes = encode(expected);
+  bytes.front() = 6;
+  bytes.pop_back();
+  const Result<Checkpoint> read = decode_checkpoint(bytes);
+  ASSERT_TRUE(read);
+  EXPECT_EQ(*read, expected);
+}
+
 TEST(Checkpoint, ALaterFormatIsRefusedByName) {
-  const Result<Checkpoint> later = decode_checkpoint("\x07");
+  const Result<Checkpoint> later = decode_checkpoint("\x08");
   ASSERT_FALSE(later);
-  EXPECT_THAT(later.error().message, testing::HasSubstr("format 7"));
+  EXPECT_THAT(later.error().message, testing::HasSubstr("format 8"));
 }
 
 TEST(Mark, KeepsTheTimeThatWasWasted) {
