@@ -17,6 +17,8 @@ void MemorySink::claim(ChainId chain, uint32_t /*group*/, uint64_t /*assignment*
     MemoryLedger::Chain& stored = ledger_.chains[chain];
     ++stored.saved.epoch;
     if (stored.marked_at) stored.saved.mark_age = ledger_.now() - *stored.marked_at;
+    stored.saved.checkpoint_age.reset();
+    if (stored.checkpointed_at) stored.saved.checkpoint_age = ledger_.now() - *stored.checkpointed_at;
     stored.completeness = completeness;
     later(chain, [done, saved = stored.saved] { done(saved); });
   });
@@ -34,7 +36,10 @@ void MemorySink::append(VerdictBatch batch, std::function<void(Status)> done) {
     stored.saved.next_sequence += batch.verdicts.size();
     stored.saved.mark = std::move(batch.mark);
     stored.marked_at = ledger_.now();
-    if (!batch.checkpoint.empty()) stored.saved.checkpoint = std::move(batch.checkpoint);
+    if (!batch.checkpoint.empty()) {
+      stored.saved.checkpoint = std::move(batch.checkpoint);
+      stored.checkpointed_at = ledger_.now();
+    }
     later(batch.chain, [done] { done({}); });
   });
 }

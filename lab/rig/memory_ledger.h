@@ -13,9 +13,16 @@ struct MemoryLedger {
   struct Chain {
     SavedChain saved;
     std::optional<Nanos> marked_at;
+    std::optional<Nanos> checkpointed_at;
     std::vector<Verdict> verdicts;
     std::vector<Nanos> saved_at;  // For each verdict.
     VerdictSink::Completeness completeness;
+
+    // The ledger's clock has stood still for so long since the last append.
+    void lose_time(Nanos time) {
+      if (marked_at) *marked_at += time;
+      checkpointed_at.reset();
+    }
   };
 
   std::function<Nanos()> now;

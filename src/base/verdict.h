@@ -110,6 +110,8 @@ struct Verdict {
   // Unverifiable only: this record also stands for every later block of its flow. On the pool it
   // stands for every block of the log, in any flow, that has no verdict of its own.
   bool open_ended = false;
+  bool dates_unknown =
+      false;  // Open-ended only: a clock went back, so those blocks may lie outside its times.
 
   // Clean, or intact for want of timing: its MAC was in the timing of another chain's packets.
   bool carried_by_neighbour = false;

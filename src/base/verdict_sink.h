@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,8 @@ struct SavedChain {
   std::string checkpoint;   // Where to replay the taps' logs from. Replaced by batches that have one.
   bool after_loss = false;  // Verdicts that followed the mark may have been shown, and lost in a restore.
   Nanos mark_age = 0;       // The mark was saved at least this long ago.
+  // How long ago the checkpoint was, if one clock of the ledger's has run for all that time.
+  std::optional<Nanos> checkpoint_age;
 };
 
 struct VerdictBatch {

@@ -183,6 +183,7 @@ Verdict read_verdict(const json& object) {
                   .outcome = or_throw(parse_outcome(text_at(object, "verdict"))),
                   .reason = or_throw(parse_name<Reason>(kReasons, object.value("reason", "none"))),
                   .intact = object.value("contents", "") == "intact",
+                  .dates_unknown = object.value("dates_unknown", false),
                   .carried_by_neighbour = object.value("carried_by_neighbour", false),
                   .dropped_by = object.value("dropped_by", ""),
                   .where = object.value("where", ""),
@@ -210,6 +211,7 @@ std::string describe(const Verdict& verdict) {
   if (verdict.policy_changes != 0) text += fmt::format(" [{} changed by policy]", verdict.policy_changes);
   if (verdict.trailers != 0) text += fmt::format(" [{} given a trailer]", verdict.trailers);
   if (verdict.link_talk != 0) text += fmt::format(" [link talk: {}]", verdict.link_talk);
+  if (verdict.dates_unknown) text += " [a clock went back, so its dates are unknown]";
   if (verdict.carried_by_neighbour) text += " [another chain carried its MAC]";
   if (verdict.connection && !verdict.mixed)
     text += fmt::format(" [flow is {}]", format_connection(*verdict.connection));
@@ -277,6 +279,7 @@ void append_json(std::string& out, std::string_view chain, const Verdict& verdic
   append(out, R"(,"first_time":")", Time{moved(verdict.first_time, -verdict.waits.first)},
          R"(","last_time":")", Time{moved(verdict.last_time, -verdict.waits.last)}, R"(","policy_drops":)",
          verdict.policy_drops);
+  if (verdict.dates_unknown) out += R"(,"dates_unknown":true)";
   if (!verdict.dropped_by.empty()) append(out, R"(,"dropped_by":)", Quoted{verdict.dropped_by});
   if (verdict.policy_changes != 0) append(out, R"(,"policy_changes":)", verdict.policy_changes);
   if (verdict.trailers != 0) append(out, R"(,"trailers":)", verdict.trailers);

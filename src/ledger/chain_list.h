@@ -53,6 +53,7 @@ struct Step {
   std::string_view page;
   std::string_view mark;
   std::optional<Arrival> arrival;
+  bool dates_checkpoint = false;  // It came with one. Only with an arrival whose rules are 2 or later.
 };
 
 // One chain's numbered list of verdicts: closed windows of pages, then the open window's pages, then the

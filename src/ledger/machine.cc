@@ -70,7 +70,9 @@ Status take_append(ChainList& chain, uint64_t serial, Age age, const pb::LedgerC
   std::optional<std::string> checkpoint = apply_patch(old_checkpoint, append.checkpoint());
   if (!apply_patch(chain.head().mark(), append.mark()) || (!checkpoint && !append.checkpoint().empty()))
     return malformed_batch(chain.id());
-  chain.append({serial, append.page(), append.mark(), transaction.arrival(age)}, transaction);
+  const bool dates_checkpoint = checkpoint && transaction.rules >= 2;
+  chain.append({serial, append.page(), append.mark(), transaction.arrival(age), dates_checkpoint},
+               transaction);
   if (checkpoint) transaction.put_checkpoint(chain.id(), std::move(*checkpoint));
   return {};
 }
@@ -84,6 +86,8 @@ Status answer_claim(const ChainList& chain, Transaction& transaction, size_t& an
   answer.set_after_loss(chain.next_sequence() != 0 && chain.next_sequence() == chain.head().loss_end());
   answer.set_mark(chain.head().mark());
   if (chain.head().has_marked_at()) answer.set_mark_age(transaction.meta.clock() - chain.head().marked_at());
+  if (chain.head().checkpointed_at() > transaction.meta.steady_since())
+    answer.set_checkpoint_age(transaction.meta.clock() - chain.head().checkpointed_at());
   answer.set_checkpoint(transaction.checkpoint(chain.id()));
   answered += answer.mark().size() + answer.checkpoint().size();
   return {};
@@ -227,6 +231,7 @@ void Machine::take_stamp(const pb::LedgerCommand::Stamp& stamp, raft::Batch& cha
       calendar_.note(meta_.clock(), bounded(stamp.offset()), of_new_leader && stamp.steady().after_break(),
                      !of_new_leader && stamp.rules() > 0))
     changes.put(RowKey(Table::kCalendar), calendar_.saved().SerializeAsString());
+  if (of_new_leader && stamp.rules() >= 2) meta_.set_steady_since(meta_.clock());
   if (stamp.has_steady()) *meta_.mutable_steady() = stamp.steady();
   const auto milliseconds = static_cast<Nanos>(std::min<uint64_t>(stamp.clock_ms(), kLatestClockMs));
   meta_.set_clock(std::max(meta_.clock(), milliseconds * kMillisecond));

@@ -32,7 +32,7 @@ constexpr uint8_t kHasExplanations = 0x08;  // Each finding ends with a byte tha
 constexpr uint8_t kHasService = 0x10;
 constexpr uint8_t kHasWaits = 0x20;
 constexpr uint8_t kHasCongestion = 0x40;  // A byte for each finding follows the findings.
-constexpr uint8_t kAllRarerParts = 0x7f;
+constexpr uint8_t kDatesUnknown = 0x80;   // Nothing follows for it.
 
 // The byte that holds a reason holds these too.
 constexpr uint8_t kReasonMask = 0x1f;
@@ -56,7 +56,7 @@ uint8_t rarer_parts_of(const Verdict& verdict) {
   const auto needs_room = [](const Finding& finding) { return finding.explained_by > kPacketPermissions; };
   return (verdict.trailers != 0 ? kHasTrailers : 0) | (verdict.link_talk != 0 ? kHasLinkTalk : 0) |
          (verdict.mixed ? kMixed : 0) | (verdict.service != 0 ? kHasService : 0) |
-         (verdict.waits != Waits() ? kHasWaits : 0) |
+         (verdict.waits != Waits() ? kHasWaits : 0) | (verdict.dates_unknown ? kDatesUnknown : 0) |
          (std::ranges::any_of(verdict.findings, &Finding::congestion) ? kHasCongestion : 0) |
          (std::ranges::any_of(verdict.findings, needs_room) ? kHasExplanations : 0);
 }
@@ -267,12 +267,12 @@ uint8_t PageReader::read_rare_parts(Verdict& verdict) {
   if ((parts & kHasDarkHead) != 0) verdict.dark_head = read_dark_end(in_);
   if ((parts & kHasDarkTail) != 0) verdict.dark_tail = read_dark_end(in_);
   const uint8_t rarer = (parts & kHasRarerParts) != 0 ? in_.fixed(1) : 0;
-  if (rarer > kAllRarerParts) in_.fail();
   if ((rarer & kHasTrailers) != 0) verdict.trailers = in_.varint();
   if ((rarer & kHasLinkTalk) != 0) verdict.link_talk = in_.varint();
   if ((rarer & kHasService) != 0) verdict.service = in_.fixed(sizeof verdict.service);
   if ((rarer & kHasWaits) != 0) verdict.waits = {in_.varint(), in_.varint()};
   verdict.mixed = (rarer & kMixed) != 0;
+  verdict.dates_unknown = (rarer & kDatesUnknown) != 0;
   return rarer;
 }
 
@@ -299,7 +299,7 @@ bool PageReader::next(Verdict& verdict) {
   verdict.dark_head = verdict.dark_tail = {};
   verdict.trailers = verdict.link_talk = verdict.service = 0;
   verdict.waits = {};
-  verdict.carried_by_neighbour = verdict.mixed = false;
+  verdict.carried_by_neighbour = verdict.mixed = verdict.dates_unknown = false;
   const uint8_t rarer = (flags & kHasRareParts) != 0 ? read_rare_parts(verdict) : 0;
   verdict.policy_drops = (flags & kHasPolicy) != 0 ? in_.varint() : 0;
   verdict.policy_sends = (flags & kHasPolicy) != 0 ? in_.varint() : 0;

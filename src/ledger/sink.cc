@@ -42,21 +42,23 @@ void Sink::claim(ChainId chain, uint32_t group, uint64_t assignment, Completenes
   pb::LedgerCommand::Write write;
   write.mutable_claim()->set_chain(chain);
   write.mutable_claim()->set_assignment(assignment);
-  enqueue(chains_[chain] = {group, tenant_of_(chain)}, std::move(write), 0,
-          [this, chain, group, completeness = std::move(completeness), done = std::move(done)](auto saved) {
-            if (!saved) {
-              release(chain);
-              return done(saved.error());
-            }
-            chains_.at(chain).saved = {.mark = saved->mark(), .checkpoint = saved->checkpoint()};
-            chains_.at(chain).claimed = done;
-            Group& its = groups_.at(group);
-            its.reporter.hold(chain, saved->epoch(), completeness);
-            its.reporting = true;
-            its.report_alarm.ring_within(0);
-            done(SavedChain{saved->epoch(), saved->next_sequence(), saved->mark(), saved->checkpoint(),
-                            saved->after_loss(), saved->mark_age()});
-          });
+  enqueue(
+      chains_[chain] = {group, tenant_of_(chain)}, std::move(write), 0,
+      [this, chain, group, completeness = std::move(completeness), done = std::move(done)](auto saved) {
+        if (!saved) {
+          release(chain);
+          return done(saved.error());
+        }
+        chains_.at(chain).saved = {.mark = saved->mark(), .checkpoint = saved->checkpoint()};
+        chains_.at(chain).claimed = done;
+        Group& its = groups_.at(group);
+        its.reporter.hold(chain, saved->epoch(), completeness);
+        its.reporting = true;
+        its.report_alarm.ring_within(0);
+        done(SavedChain{saved->epoch(), saved->next_sequence(), saved->mark(), saved->checkpoint(),
+                        saved->after_loss(), saved->mark_age(),
+                        saved->has_checkpoint_age() ? std::optional(saved->checkpoint_age()) : std::nullopt});
+      });
 }
 
 void Sink::append(VerdictBatch batch, std::function<void(Status)> done) {

@@ -6,7 +6,7 @@ namespace {
 
 std::vector<Verdict> one_of_each() {
   Verdict closing = unverifiable(kPoolFlow, 9, Reason::kTapBlind);
-  closing.open_ended = true;
+  closing.open_ended = closing.dates_unknown = true;
   closing.intact = false;
   closing.where = "ids";
   Verdict first = clean(2, 0);

@@ -1,6 +1,4 @@
 // What is said of a time whose log is lost, even if no other log shows a packet in it.
-#include <gtest/gtest-spi.h>
-
 #include "lab/check/findings.h"
 #include "tests/verify/verdicts/expect.h"
 #include "tests/verify/verdicts/played_chain.h"
@@ -119,7 +117,7 @@ Verdict record_after_a_power_cut(Nanos step, Nanos& cut_at, Nanos verifiers_step
   cut_at = rig.tap(0).wall();
   rig.verifier().kill();
   rig.run_traffic(8 * kSecond);
-  for (auto& [id, chain] : rig.ledger().chains) chain.marked_at.reset();
+  for (auto& [id, chain] : rig.ledger().chains) chain.marked_at = chain.checkpointed_at = std::nullopt;
   rig.tap(0).step_wall(step);
   rig.verifier().step_wall(verifiers_step);
   for (size_t place = 0; place <= 4; ++place) rig.tap(place).restart();
@@ -129,15 +127,13 @@ Verdict record_after_a_power_cut(Nanos step, Nanos& cut_at, Nanos verifiers_step
   return record == rig.verdicts().end() ? Verdict() : *record;
 }
 
-TEST(RecordAfterAPowerCut, Open_N851_CoversTheLostTimeThoughEveryClockWentBack) {
-  constexpr Nanos kStep = -30 * kSecond;
-  Nanos cut_at = 0;
-  const Verdict record = record_after_a_power_cut(kStep, cut_at, kStep);
-  ASSERT_TRUE(record.open_ended);
-  const auto covers = [&](Nanos from) {
-    return record.first_time <= from && from + 8 * kSecond <= record.last_time;
-  };
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(covers(cut_at) || covers(cut_at + kStep)), "covers");
+TEST(RecordAfterAPowerCut, N851_SaysThatItsDatesAreUnknownIfEveryClockWentBack) {
+  for (const Nanos back : {0 * kSecond, 12 * kSecond, 30 * kSecond, 3600 * kSecond}) {
+    Nanos cut_at = 0;
+    const Verdict record = record_after_a_power_cut(-back, cut_at, -back);
+    ASSERT_TRUE(record.open_ended);
+    EXPECT_EQ(record.dates_unknown, back > 0) << back;
+  }
 }
 
 TEST(RecordAfterAPowerCut, CoversTheLostTimeByBothClocksAndLittleMore) {
