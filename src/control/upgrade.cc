@@ -6,7 +6,6 @@
 
 #include "control/commands.h"
 #include "control/keys.h"
-#include "control/limits.h"
 #include "control/machine.h"
 #include "control/protocol.h"
 
@@ -15,6 +14,8 @@ namespace {
 
 using Restatement = pb::ControlCommand::Restatement;
 
+constexpr uint32_t kEditionOfMarkedEdges = 4;
+constexpr int kChangesOnceKept = 64;  // For a chain, up to edition 4.
 constexpr size_t kRestatedPageBytes = 256 << 10;
 
 // Nodes may have heard of later revisions than the leader's, from a replica that went by the earlier rules.
@@ -41,7 +42,9 @@ void end_rollout(Edit edit, pb::ChainRecord record) {
   change_chain(edit, std::move(record), readdressed(std::move(wanted), nodes_of(edit.state)));
 }
 
-bool may_have_lost_history(const pb::ChainRecord& record) { return record.history_size() >= kMaxHistory; }
+bool may_have_lost_history(const pb::ChainRecord& record) {
+  return record.history_size() >= kChangesOnceKept;
+}
 
 // Paths were fixed in the release that gave changes an author, and each upgrade leaps in revisions.
 bool may_predate_fixed_paths(const ClusterState& state) {
@@ -93,8 +96,22 @@ void note_vni_owners(ClusterState& state, const std::set<std::string>& forgetful
   }
 }
 
-// Earlier releases marked no verifier when a tap moved away from its server.
+// Each upgrade leaps in revisions, so a cluster with few was founded by a release that marked verifiers.
+bool may_have_removed_taps_unmarked(const ClusterState& state) {
+  const uint32_t edition = state.settings().edition();
+  if (edition > kEditionOfMarkedEdges ||
+      (edition == kEditionOfMarkedEdges && state.revision() < kRevisionsSkipped))
+    return false;
+  return std::ranges::any_of(state.trust().expulsions(), [](const auto& entry) {
+    return !entry.second.whole_server() && !entry.second.moved();
+  });
+}
+
+// Earlier releases marked no verifier when a tap left its server. Of a removed node they kept only the name,
+// so it may have been a tap on any server. A ledger's server has every key anyway.
 void note_former_edges(ClusterState& state) {
+  const bool any_removed = may_have_removed_taps_unmarked(state);
+  const std::set<ClusterState::HostId> ledger_hosts = state.ledger_hosts();
   std::set<std::string> servers;
   for (const auto& [name, node] : state.nodes()) {
     if (!is_tap(node.spec().role())) continue;
@@ -102,7 +119,12 @@ void note_former_edges(ClusterState& state) {
   }
   for (const std::string& name : std::vector(state.verifiers().begin(), state.verifiers().end())) {
     pb::NodeRecord verifier = *state.node(name);
-    if (!servers.contains(verifier.spec().host())) continue;
+    const ClusterState::HostId host = state.work(name).host;
+    const bool is_in_doubt = any_removed && !state.is_edge(host) && !ledger_hosts.contains(host);
+    if (!is_in_doubt && !servers.contains(verifier.spec().host())) continue;
+    if (is_in_doubt)
+      spdlog::warn(
+          "verifier '{}' may be on a former edge server; if it is a spare, remove it and add another", name);
     verifier.set_had_taps_beside(true);
     state.put(std::move(verifier));
   }
@@ -148,15 +170,15 @@ bool awaits_upgrade(const ClusterState& state) {
 void migrate(Edit edit) {
   ClusterState& state = edit.state;
   const std::set<std::string> forgetful = tenants_with_forgotten_vnis(state);
+  note_former_edges(state);
   state.leap_to(state.revision() + kRevisionsSkipped);
   for (const pb::ChainRecord& record : state.chains()) {
     if (!record.retired()) end_rollout(edit, record);
   }
-  note_vni_owners(state, forgetful);
-  note_former_edges(state);
+  if (state.settings().edition() < kEditionOfSealedVnis) note_vni_owners(state, forgetful);
   end_sessions(edit);  // Earlier releases' backups have their keys.
   pb::ClusterSettings settings = state.settings();
-  settings.set_edition(kEdition);
+  settings.set_edition(edit.command.edition());  // A replay may be of an earlier upgrade.
   state.put(std::move(settings));
 }
 
@@ -173,7 +195,8 @@ std::vector<std::string> chains_on_others_vnis(const ClusterState& state) {
 Status apply_restatement(const pb::ControlCommand& command, const raft::View& saved, ClusterState& state,
                          raft::Batch& changes) {
   const Restatement& restatement = command.restatement();
-  if (!awaits_upgrade(state) || restatement.keys_size() != restatement.values_size())
+  if (!awaits_upgrade(state) || state.settings().edition() >= command.edition() ||
+      restatement.keys_size() != restatement.values_size())
     return fail(Code::kInvalid, "there is nothing to restate");
   if (restatement.step() == Restatement::ADOPT) return adopt(command, saved, state, changes);
   if (restatement.step() == Restatement::BEGIN) {

@@ -1,7 +1,6 @@
 #include "control/upgrade.h"
 
-#include <gtest/gtest-spi.h>
-
+#include "control/commands.h"
 #include "control/machine.h"
 #include "raft/saved_state.h"
 #include "tests/control/fixture.h"
@@ -162,6 +161,21 @@ TEST_F(Upgrade, N915_NamesNoChainIfPathsWereAlwaysFixed) {
   EXPECT_THAT(fleet_.status()->problems(), testing::IsEmpty());
 }
 
+TEST_F(Upgrade, N915_NorAnewIfTheLastUpgradeHasLookedAlready) {
+  upgrade_from([](ClusterState& state, const std::string&) {
+    give_bolt_a_freed_chain(state);
+    state.leap_to(200'000);
+    pb::ChainRecord first = *state.chain(1);
+    first.mutable_history(0)->clear_by();
+    state.put(first);
+    pb::ClusterSettings settings = state.settings();
+    settings.set_edition(control::kEditionOfSealedVnis);
+    state.put(settings);
+  });
+  fleet_.world().run_for(30 * kSecond);
+  EXPECT_THAT(fleet_.status()->problems(), testing::IsEmpty());
+}
+
 TEST_F(Upgrade, N915_NamesOnlyOtherTenantsChainsIfOneHasChangedItsVni) {
   upgrade_from([](ClusterState& state, const std::string&) {
     pb::ChainRecord first = *state.chain(1);
@@ -190,7 +204,7 @@ TEST_F(Upgrade, N915_OrHasLostPartOfItsHistory) {
               testing::ElementsAre(testing::HasSubstr("VNI: acme/chain-1 (VNI 2)")));
 }
 
-TEST_F(Upgrade, Open_N2840_MakesNoSpareOfAnEdgeWhoseTapsWereRemoved) {
+TEST_F(Upgrade, N2840_MakesNoSpareOfAnEdgeWhoseTapsWereRemoved) {
   upgrade_from([](ClusterState& state, const std::string&) {
     pb::NodeRecord verifier;
     *verifier.mutable_spec() = node_spec(pb::NodeSpec::VERIFIER, 9, "server-9");
@@ -201,7 +215,33 @@ TEST_F(Upgrade, Open_N2840_MakesNoSpareOfAnEdgeWhoseTapsWereRemoved) {
   });
   fleet_.world().run_for(30 * kSecond);
   const ClusterState& state = *fleet_.state();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(state.is_edge(state.work("verifier-9").host)), "is_edge");
+  EXPECT_TRUE(state.is_edge(state.work("verifier-9").host));
+}
+
+TEST_F(Upgrade, N2840_KeepsASpareIfNoNodeWasRemoved) {
+  upgrade_from([](ClusterState& state, const std::string&) {
+    pb::NodeRecord verifier;
+    *verifier.mutable_spec() = node_spec(pb::NodeSpec::VERIFIER, 9, "server-9");
+    state.put(verifier);
+  });
+  fleet_.world().run_for(30 * kSecond);
+  const ClusterState& state = *fleet_.state();
+  EXPECT_FALSE(state.is_edge(state.work("verifier-9").host));
+}
+
+// A replica that replays the last upgrade must await this one, as do those that applied it then.
+TEST(Restatement, OfAnEarlierEditionLeadsOnlyToThat) {
+  ClusterState state;
+  pb::ClusterSettings settings;
+  settings.set_replicas(3);
+  state.put(settings);
+  pb::ControlCommand command;
+  control::stamp(command, 0, [] { return 1; });
+  command.set_edition(kEdition - 1);
+  pb::ControlResult unused;
+  control::migrate({state, command, unused});
+  EXPECT_EQ(state.settings().edition(), kEdition - 1);
+  EXPECT_TRUE(control::awaits_upgrade(state));
 }
 
 TEST_F(Upgrade, N2840_MakesNoSpareOfAnEdgeWhoseTapsHadMoved) {
