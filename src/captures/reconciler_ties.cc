@@ -160,8 +160,7 @@ void Reconciler::enter_those_of(const Dissected& frame) {
 // lookalike, or for a segment that it sends again. So only what cannot be goes in unasked.
 void Reconciler::enter_all_for(const Dissected& frame) {
   const packet::Shape left(frame.inner);
-  const bool may_answer =
-      (place_.allowed & kReject) != 0 && (left.quoted || (left.flags & packet::kTcpRst) != 0);
+  const bool may_answer = (place_.allowed & kReject) != 0 && left.may_be_answer();
   const bool normalizes = (place_.allowed & kNormalize) != 0;
   const bool lacks_number = normalizes || may_answer || (left.fragment && left.ends.proto == packet::kTcp);
   note_outside();

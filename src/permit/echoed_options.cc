@@ -35,8 +35,9 @@ bool echoes_ip(const Shape& dropped, Bytes ours, Bytes open) {
   if (dropped.ends.family == 4) return echoes_list(dropped.ip_options, ours, open);
   if (ours.empty() || std::ranges::equal(ours, dropped.ip_options)) return true;
   // A function may have taken a whole packet's fragment header off, as `rest` has.
-  return dropped.atomic_id &&
-         std::ranges::equal(ours, Bytes(dropped.rest.data(), dropped.rest.size())
+  if (!dropped.atomic_id) return false;
+  if (!dropped.scrubbable.options.empty()) return std::ranges::equal(ours, dropped.scrubbable.options);
+  return std::ranges::equal(ours, Bytes(dropped.rest.data(), dropped.rest.size())
                                       .subspan(kIpv6Size, dropped.ip_options.size() - kFragmentHeaderSize));
 }
 

@@ -1,7 +1,5 @@
 #include "permit/forgotten.h"
 
-#include "permit/recorded_options.h"
-
 namespace cw::packet {
 namespace {
 
@@ -30,10 +28,11 @@ void Forgotten::add(const Held& packet) {
                      shape.quoted ? hash_(*shape.quoted) : 0, packet.digest, packet.family, packet.time,
                      !shape.quoted && !shape.follows, is_first_fragment});
   for (const Entry& entry : entries_of(first_ + traces_.size() - 1)) index_.insert(entry);
-  if (shape.ends.family == 4)
-    traces_.back().ipv4_options.assign(shape.own_ip_options.begin(), shape.own_ip_options.end());
+  traces_.back().scrubbable = shape.scrubbable;
   if (!may_reject) traces_.back().answers = UINT8_MAX;
-  if (!may_reject || shape.quoted) return;
+  if (!may_reject || shape.quoted || shape.quotes_nothing) return;
+  for (const Connection& ends : {shape.ends, reversed(shape.ends)})
+    unquoted_.add(mark_of_hosts(ends), packet.time);
   if (const Parsed& sent = packet.parsed;
       sent.body.size() > kQuotedOfIpv6 && sent.transport + kUdpSize > kQuotedOfIpv6)
     short_quotes_.add(mark_of_quote(shape.ends, sent.body.first(kQuotedOfIpv6).subspan(kIpv6Size)),
@@ -47,6 +46,10 @@ void Forgotten::add(const Held& packet) {
 
 uint64_t Forgotten::mark_of_quote(const Connection& ends, Bytes short_quote) const {
   return combined(held_.key_of_hosts(ends, false), hash_(short_quote));
+}
+
+uint64_t Forgotten::mark_of_hosts(const Connection& ends) const {
+  return hash_(Connection{.src = ends.src, .dest = ends.dest, .family = ends.family});
 }
 
 void Forgotten::drop_data(Trace& trace) { data_bytes_ -= std::exchange(trace.data, {}).size(); }
@@ -124,6 +127,7 @@ Forgotten::Answers Forgotten::take_unjoined(const Keyed& error, Nanos time) {
 void Forgotten::expire(Nanos now, bool is_catching_up) {
   untraced_.expire(now);
   short_quotes_.expire(now);
+  unquoted_.expire(now);
   for (; !traces_.empty(); traces_.pop_front(), ++first_) {
     const Trace& oldest = traces_.front();
     if (traces_.size() <= kMostTraces && (is_catching_up || oldest.time + kMemory >= now)) break;
@@ -157,7 +161,7 @@ Forgotten::Match Forgotten::match_of(const Header& entered, uint64_t edits, cons
 }
 
 Forgotten::Match Forgotten::match(const Trace& trace, const Keyed& left) const {
-  if (left.ends.family == 4 && !is_recorded_in(trace.ipv4_options, left.own_ip_options)) return Match::kNone;
+  if (!trace.scrubbable.may_become(left.scrubbable, left.ends.family, left.size)) return Match::kNone;
   const Match kept = match_of(trace.header, trace.edits, left);
   const bool translated =
       trace.header.ends != left.ends || (left.quoted && trace.quoted != hash_(*left.quoted));
@@ -237,6 +241,8 @@ void Forgotten::trade(const Held& packet, const Keyed& left, const Translations:
 }
 
 Forgotten::Answers Forgotten::take_answered(const Keyed& left, const Translations::Way* way, Nanos time) {
+  if (left.quotes_nothing)
+    return left.extras == 0 && unquoted_.take(mark_of_hosts(left.ends)) ? Answers::kMaybe : Answers::kNo;
   if (left.quoted && has_short_quote_of(*left.quoted, left) &&
       short_quotes_.take(mark_of_quote(*left.quoted, left.short_quote)))
     return Answers::kMaybe;
@@ -263,7 +269,7 @@ bool Forgotten::may_quote(Bytes quote, std::set<Entry>::const_iterator entry, in
 }
 
 bool Forgotten::take_traced(const Keyed& left, const Translations::Way* way) {
-  if (left.fragment || (!left.quoted && (left.flags & kTcpRst) == 0)) return false;
+  if (!left.may_be_answer()) return false;
   Shape answer = left;
   int steps = kMostQuoted;
   const auto take_among = [&](const Connection& ends) {

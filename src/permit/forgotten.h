@@ -78,7 +78,7 @@ class Forgotten {
     bool taken = false;
     uint8_t answers = 0;  // A bit for each kind of Answer.
 
-    std::vector<uint8_t> ipv4_options;  // `contents` leaves their records out.
+    Scrubbable scrubbable;
 
     // If the function may reject it. The oldest lose their data past kMostDataBytes.
     Quotable quotable;
@@ -110,6 +110,7 @@ class Forgotten {
   bool take_traced(const Keyed& left, const Translations::Way* way);
   bool may_quote(Bytes quote, std::set<Entry>::const_iterator entry, int& steps);
   uint64_t mark_of_quote(const Connection& ends, Bytes short_quote) const;
+  uint64_t mark_of_hosts(const Connection& ends) const;
   void drop_data(Trace& trace);
   std::pair<Match, uint64_t> search(const Keyed& left, const Translations::Way* way) const;
   Match match(const Trace& trace, const Keyed& left) const;
@@ -131,6 +132,7 @@ class Forgotten {
   // How many it no longer has, by a part of their keys. Each may be answered once, however late.
   boost::unordered_flat_map<uint32_t, uint32_t> overdue_;
   Marks short_quotes_{kJoinLimit};  // Of the packets whose ports Linux would not quote.
+  Marks unquoted_{kMemory};         // The errors with no quote that may yet come, by their hosts.
   Nanos lost_until_ = kLongAgo;
   Marks untraced_{longest_stay_};  // Those whose traces were given up too, while they may well be inside.
 };

@@ -260,7 +260,8 @@ std::optional<Interior::Recut> Interior::cut_datagram(Held& first, const Datagra
   };
   Recut recut;
   // To cut a packet that forbids it, the function must clear the flag.
-  const bool is_forbidden = !first.shape.fragment && first.shape.dont_fragment && left.dont_fragment;
+  const bool is_forbidden =
+      !first.shape.fragment && first.shape.scrubbable.dont_fragment() && left.scrubbable.dont_fragment();
   if (is_forbidden || !share_at(first, 0)) return std::nullopt;
   // It may be of a datagram that was never seen. If it used up another, that one's would take the next.
   if (!exact && left.fragment && first.shape.id != left.id && may_hold_unseen(left.time)) return std::nullopt;

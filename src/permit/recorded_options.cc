@@ -51,15 +51,6 @@ bool has_one_more(Bytes before, Bytes after) {
 
 }  // namespace
 
-void zero_records(std::span<uint8_t> options) {
-  for (Bytes rest = options; !rest.empty() && rest[0] != kEndOfOptions;) {
-    const Bytes option = take_option(rest);
-    if (records_at(option) != 0)
-      std::ranges::fill(options.subspan(option.data() - options.data(), option.size()).subspan(kPointerAt),
-                        0);
-  }
-}
-
 bool records_differ(Bytes a, Bytes b) {
   if (a.empty() || b.empty()) return false;
   const std::vector<uint8_t> ours = records_in(a);

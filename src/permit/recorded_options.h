@@ -5,9 +5,6 @@
 // The IPv4 options in which each router records its address or its time (RFC 791).
 namespace cw::packet {
 
-// Zeros all that any router may write in a list of options.
-void zero_records(std::span<uint8_t> options);
-
 // Whether both lists have such options, and those differ.
 bool records_differ(Bytes a, Bytes b);
 

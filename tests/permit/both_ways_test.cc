@@ -55,6 +55,19 @@ TEST(BothWays, N2421_ButNotDivertAtTheEndThatItHadLeftAlone) {
   EXPECT_EQ(nat.pass(segment(kInner, 10, 10), segment(diverted, 10, 10)).kind, kUnknown);
 }
 
+TEST(BothWays, P18_ASecondBackendIsAFindingThatNamesFlush) {
+  const auto to_backend = [](uint8_t last) {
+    Connection ends = udp(kInner);
+    ends.dest[3] = last;
+    return ends;
+  };
+  Function nat(kNat);
+  nat.pass(segment(udp(kInner), 0, 40), segment(to_backend(1), 0, 40));
+  const Interior::Tie tie = nat.pass(segment(udp(kInner), 40, 40), segment(to_backend(2), 40, 40));
+  EXPECT_EQ(tie.kind, kUnknown);
+  EXPECT_EQ(tie.lacks, kFlush);
+}
+
 TEST(BothWays, H802_TimestampRepliesGoBackByTheirIds) {
   const auto query = [](const char* client, uint8_t id, bool is_reply) {
     const Connection ends = make_connection(kIcmp, client, 0, "198.51.100.9", 0);
