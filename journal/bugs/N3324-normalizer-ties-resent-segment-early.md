@@ -1,6 +1,6 @@
 # N3324: In merged captures, an honest NAT behind a normalizer can be accused if a segment was sent again.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A developer (a model), with a tester's generator of honest chains, on the real programs: 2 of 3,600 chains. 73ce32a2 accuses them too.
@@ -10,6 +10,7 @@ Class: WRONG
 **Cause.** The piece is tied to the later segment, which equals it whole and was put inside early. So the two change places in time. The NAT's merged frame then uses up the wrong one, and the other seems to have another IP id.
 One more chain, with no resending, had its first shifted frames accused at the normalizer. We did not trace that.
 
-**Tried.** Nothing, for lack of time. The normalizer should prefer a piece of a packet that has begun to leave to a whole one that is not yet due.
+**Fix.** A due packet that has begun to leave a normalizer comes before a repeat that equals its next piece (`Interior::leave`). Live witnesses see packets in their true order, and skip this.
+The generator's third chain was not kept, so we could not run it again.
 
-**Test.** `ResentRecuts.Open_N3324_*` is expected to fail.
+**Test.** `ResentRecuts.N3324_*`, which was the expected failure.

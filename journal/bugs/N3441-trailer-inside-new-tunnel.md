@@ -1,6 +1,6 @@
 # N3441: In capture files, a link can add bytes after a packet unseen if only its far end is captured inside a tunnel.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 1b44f9ba.
@@ -12,3 +12,5 @@ Its block was clean, and `verify` exited 0 (3 runs of 3). So it was with 40 rand
 **Cause.** We only read it. `Dissected::trailer` holds what follows the outermost packet, or the one in a mirror. Once the tunnel is taken for a way of capturing, nothing compares a short trailer inside it.
 
 **Test.** `tests/bugs/captures/trailer_inside_new_tunnel_clean.py`.
+
+**Fix.** What follows the innermost packet inside a tunnel is part of the frame's trailer. The script was the expected failure.

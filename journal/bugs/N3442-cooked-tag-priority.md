@@ -1,6 +1,6 @@
 # N3442: In a cooked capture, a link that changes one frame's VLAN priority or type of tag reads clean.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 1b44f9ba.
@@ -13,3 +13,5 @@ The other side of it is a doubt: an honest link whose tags have a priority, or a
 **Cause.** Without an Ethernet header, `hash_labels` makes each tag up from its VLAN number, as 802.1Q with priority 0.
 
 **Test.** `tests/bugs/captures/cooked_tag_priority_clean.py`.
+
+**Fix.** The tags are hashed as they were captured, behind any link header that has an address. The trial patch left out the two kinds of switch tag, which had the same fault. The script was the expected failure.

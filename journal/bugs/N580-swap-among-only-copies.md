@@ -1,6 +1,6 @@
 # N580: Without `--entry`, in a capture of nothing but copies under 3 ms apart, a drop and a far replay can cancel and read clean.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A developer (a model), with a tester's random traffic, while fixing N570.
@@ -37,10 +37,12 @@ Every byte that was sent did pass every point in time, so this is the case that 
 **Test.** `OnlyCopies.N580_*`, which replaces `swap_among_only_copies.py`. The script that reopened this passes, with and without `--control`.
 
 **What is left.** Without `--entry` there is only the timeline, so a shift of under `--max-delay` cannot be seen. At 2 ms, 4 of 9 far swaps read clean, and the timing code caught the rest. To doubt all such streams is N422 again. A manifest that gave the time at which each run's last packet was sent would end it.
-`OnlyCopies.Open_N580_*` is expected to fail.
 Also, a tester (a model) saw a drop of a capture's very first copy vouched for, beside a later replay: the first delay is taken for the true one.
 
 **Third fix, of that part.** If copies turn out early and no anchor has given the delay, the doubt now reaches back to the first copy. `OnlyCopies.N580_NorIsADropOfTheVeryFirst` fails without that. It has `--entry`; without one, earlier verdicts may already be out.
 We did not build the longer manifest. It would give one delay for each run, too few to average jitter out, so we expect that very dense streams would still be either doubted or vouched for.
 
 **Weighed again,** and not built. To doubt every stream of copies that come within two holds of each other would end the false clean. But N422's test asks that such a stream, 1 ms apart, be clean without `--entry`, and we found no rule that serves both.
+
+**Last fix.** The requirements call such streams unknown, and that outranks N422's wish for coverage. Without `--entry`, copies whose period is at most twice `--max-delay` are `identical_copies`, since the tagger's holds can hide a shift so short.
+N422's script now gives `--entry`. A study's runs, not ours, put the cost at 6% fewer clean packets among random copies. `OnlyCopies.N580_NorAreTheyWithoutAnEntryIfTheyAreCloserThanTheHolds` was the expected failure.

@@ -69,6 +69,13 @@ Result<const Survey*> CaptureSet::survey(CaptureInput& input) {
   }
   Result<Survey> made = Survey::of(input, digester_);
   if (!made) return made.error();
+  if (made->garbled != 0) {
+    return fail(
+        Code::kInvalid,
+        "{} has {} frames whose VLAN tags the capturing tool has garbled, as libpcap does with `-i any`; "
+        "capture on one interface",
+        input.name, made->garbled);
+  }
   inputs_.emplace(input.name, input);
   if (made->gaps.cut_off) warnings_.push_back(cut_off_warning(input.name, made->frames));
   if (made->lost != 0)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "captures/garbled_tags.h"
 #include "captures/steady_clock.h"
 #include "captures/uncovered.h"
 #include "packet/bytes.h"
@@ -110,6 +111,7 @@ Result<Survey> Survey::read(const CaptureInput& input, const packet::Digester& d
 void Survey::note(const packet::CapturedFrame& captured, const Dissected& frame) {
   ++frames;
   lost += frame.lost_before;
+  garbled += has_garbled_tags(captured.bytes, captured.link);
   cooked_v1 |= captured.link == packet::Link::kSll;
   if (captured.link == packet::Link::kUnknown) unknown_link_types.insert(captured.link_type);
   if (frame.snapped) ++snapped;

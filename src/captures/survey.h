@@ -96,6 +96,7 @@ class Survey {
   std::set<size_t> opaque_sizes;  // How much it kept of the outermost packet of opaque frames.
   std::set<int> unknown_link_types;
   bool cooked_v1 = false;
+  uint64_t garbled = 0;          // Frames: see has_garbled_tags().
   bool merges_segments = false;  // Some TCP frame is too long for a wire, so shorter ones may be merged too.
   uint64_t tails = 0;
   uint64_t uncovered_sum = 0;  // Equal in two captures if each packet has the same Uncovered parts in both.
