@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
@@ -26,8 +27,9 @@ class ThreadPool {
 
   ~ThreadPool() { finish(); }
 
-  // Runs `work` on one of them, then `done` on the loop's.
+  // Runs `work` on one of them, then `done` on the loop's. Any thread may call it.
   void run(EventLoop::Task work, EventLoop::Task done) {
+    if (is_finishing_) return;
     boost::asio::post(jobs_, [this, work = std::move(work), done = std::move(done)]() mutable {
       work();
       // Both go back, so that what they captured is released on the loop's thread.
@@ -37,6 +39,7 @@ class ThreadPool {
 
   // Waits for all that it has been given. It then runs no more.
   void finish() {
+    is_finishing_ = true;
     keep_running_.reset();
     threads_.clear();
   }
@@ -46,6 +49,7 @@ class ThreadPool {
   boost::asio::io_context jobs_;
   boost::asio::executor_work_guard<boost::asio::io_context::executor_type> keep_running_{
       jobs_.get_executor()};
+  std::atomic<bool> is_finishing_ = false;
   std::vector<std::jthread> threads_;
 };
 
