@@ -57,6 +57,56 @@ TEST_P(BusyShadow, H907_AnInjectionJustAfterItIsTold) {
   EXPECT_THAT(out_.findings, testing::ElementsAre(testing::Field(&Finding::kind, Kind::kInject)));
 }
 
+// The tap between two links misses 20,000 packets a second for 5 s, and gives a gap with a count for each
+// 10 ms. The first link also loses `dropped` packets that come to no tap.
+struct BlindMiddle {
+  explicit BlindMiddle(int dropped) {
+    constexpr Nanos kApart = 50 * kMicrosecond;
+    constexpr Nanos kLook = 10 * kMillisecond;
+    for (Nanos end = kLook; end <= 12 * kSecond; end += kLook) {
+      const bool is_blind = end > kSecond && end <= 6 * kSecond;
+      std::vector<Sighting> sightings;
+      for (Nanos time = end - kLook + kApart; time <= end; time += kApart) {
+        const uint64_t name = time * 0x9e37'79b9'7f4a'7c15;
+        sightings.push_back({{name, name, 0, static_cast<uint32_t>(name >> 32)}, time, time});
+      }
+      core.add({0}, sightings);
+      if (end == 4 * kSecond) sightings.resize(sightings.size() - dropped);
+      if (is_blind) {
+        core.add({.source = {1}, .from = end - kLook + 1, .to = end, .count = uint32_t(sightings.size())});
+        unlogged += sightings.size();
+      } else {
+        core.add({1}, sightings);
+      }
+      core.add({2}, sightings);
+      for (const uint8_t point : {0, 1, 2}) core.reach({point}, end);
+      core.advance(out, 1);
+      most_bytes = std::max(most_bytes, core.bytes());
+    }
+  }
+
+  Core core{Chain(2), 0};
+  Output out;
+  size_t unlogged = 0;
+  size_t most_bytes = 0;
+};
+
+// Each used to wait for 3 s, and each tick looked at all that waited.
+TEST(BusyGap, N3202_ItsPacketsDoNotWaitToBeExcused) {
+  const BlindMiddle chain(0);
+  EXPECT_THAT(chain.out.findings, testing::IsEmpty());
+  EXPECT_THAT(chain.out.sequels, testing::IsEmpty());
+  EXPECT_EQ(chain.out.excused.size(), chain.unlogged);
+  EXPECT_LT(chain.most_bytes, chain.unlogged * sizeof(Sighting));
+}
+
+TEST(BusyGap, N3202_ItExcusesNoMoreThanItsCount) {
+  const BlindMiddle chain(20);
+  EXPECT_THAT(chain.out.findings, testing::SizeIs(20));
+  EXPECT_THAT(chain.out.findings, testing::Each(testing::Field(&Finding::kind, Kind::kDrop)));
+  EXPECT_THAT(chain.out.findings, testing::Each(testing::Field(&Finding::hop, 0)));
+}
+
 // One tap's log is always some ticks ahead of the other's, so the core never empties it.
 TEST(BusyCore, N3301_KeepsNoRoomForWhatItHasDecided) {
   constexpr Nanos kApart = 10 * kMicrosecond;
