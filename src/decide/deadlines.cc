@@ -57,6 +57,13 @@ void Shadow::add_overtaker(Nanos entered, Nanos left, bool counts) {
   if (++in_row_ >= kLongRow) unvouched_until_ = std::min(unvouched_until_, end);
 }
 
+// A row may begin with packets that entered too soon to count.
+int64_t Shadow::wanted_overtakers(Nanos now) const {
+  if (until_ < now || gap_end_ > now + kLookAhead) return 0;
+  const int64_t to_count = is_long() ? 0 : unlogged_ + kOvertakers - overtakers_;
+  return to_count <= 0 && in_row_ >= kLongRow ? 0 : std::max(to_count, 2 * kLongRow);
+}
+
 void Shadow::add_stranger() {
   in_row_ = 0;
   unvouched_until_ = until_;

@@ -14,7 +14,8 @@ template <typename T>
 void renew(Queue<T>& queue, size_t capacity) {
   Queue<T> renewed;
   renewed.reserve_back(capacity);
-  renewed.insert(renewed.end(), queue.data(), queue.data() + queue.size());
+  renewed.insert(renewed.end(), std::make_move_iterator(queue.data()),
+                 std::make_move_iterator(queue.data() + queue.size()));
   queue = std::move(renewed);
 }
 
