@@ -36,6 +36,11 @@ class BusyShadow : public testing::TestWithParam<size_t> {
     }
   }
 
+  // Its filters must shrink.
+  void move() {
+    core_ = std::move(*Core::load(Chain(1), core_.now(), core_.save(1 << 18, 1 << 20), {.inside = GetParam()}));
+  }
+
   Core core_{Chain(1), 0, {.inside = GetParam()}};
   Nanos now_ = kBack;
   Output out_;
@@ -55,6 +60,39 @@ TEST_P(BusyShadow, H907_AnInjectionJustAfterItIsTold) {
   run_to(kBack + 3200 * kMillisecond, 1);
   run_to(kBack + 4 * kSecond);
   EXPECT_THAT(out_.findings, testing::ElementsAre(testing::Field(&Finding::kind, Kind::kInject)));
+}
+
+TEST_P(BusyShadow, ANextOwnerKnowsWhatPassedInIt) {
+  run_to(kBack + 3100 * kMillisecond);
+  move();
+  run_to(kBack + 3200 * kMillisecond, kBack + 2 * kSecond);
+  for (Nanos never_sent = 1; never_sent <= 4; ++never_sent) run_to(now_ + kTick, never_sent);
+  run_to(kBack + 4 * kSecond);
+  EXPECT_THAT(out_.excused, testing::SizeIs(1));
+  EXPECT_THAT(out_.findings, testing::SizeIs(4));
+}
+
+TEST_P(BusyShadow, AReplayIsToldOnceItsPacketsAreOverdue) {
+  run_to(kBack + 4100 * kMillisecond, kBack + 2900 * kMillisecond);
+  run_to(kBack + 5 * kSecond);
+  EXPECT_THAT(out_.findings, testing::ElementsAre(testing::Field(&Finding::kind, Kind::kInject)));
+}
+
+// A tap that refused some packets has logged all that it passed on.
+TEST(BusyGap, ThatCastsNoShadowKeepsNoPacketFromBeingVouchedFor) {
+  Core core(Chain(1), 0, {.busy = 1});
+  Output out;
+  core.add({.source = {1}, .kind = Gap::kRefused, .from = 1, .to = kSecond, .count = 5});
+  for (Nanos time = kMillisecond; time <= 2 * kSecond; time += kMillisecond) {
+    const Sighting sighting{{uint64_t(time), uint64_t(time)}, time, time};
+    for (const uint8_t point : {0, 1}) {
+      core.add({point}, {&sighting, 1});
+      core.reach({point}, time);
+    }
+    if (time % kTick == 0) core.advance(out, 1);
+  }
+  EXPECT_EQ(core.decided({0}), 2000);
+  EXPECT_THAT(out.doubts, testing::IsEmpty());
 }
 
 // The tap between two links misses 20,000 packets a second for 5 s, and gives a gap with a count for each
@@ -81,14 +119,14 @@ struct BlindMiddle {
       core.add({2}, sightings);
       for (const uint8_t point : {0, 1, 2}) core.reach({point}, end);
       core.advance(out, 1);
-      most_bytes = std::max(most_bytes, core.bytes());
+      most_waiting = std::max(most_waiting, unlogged - out.excused.size());
     }
   }
 
   Core core{Chain(2), 0};
   Output out;
   size_t unlogged = 0;
-  size_t most_bytes = 0;
+  size_t most_waiting = 0;
 };
 
 // Each used to wait for 3 s, and each tick looked at all that waited.
@@ -97,7 +135,7 @@ TEST(BusyGap, N3202_ItsPacketsDoNotWaitToBeExcused) {
   EXPECT_THAT(chain.out.findings, testing::IsEmpty());
   EXPECT_THAT(chain.out.sequels, testing::IsEmpty());
   EXPECT_EQ(chain.out.excused.size(), chain.unlogged);
-  EXPECT_LT(chain.most_bytes, chain.unlogged * sizeof(Sighting));
+  EXPECT_LT(chain.most_waiting, 3000);
 }
 
 TEST(BusyGap, N3202_ItExcusesNoMoreThanItsCount) {

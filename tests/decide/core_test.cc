@@ -5,6 +5,7 @@
 #include <zlib.h>
 
 #include "base/wire.h"
+#include "decide/archive.h"
 #include "tests/decide/firewall.h"
 #include "tests/decide/random.h"
 
@@ -480,7 +481,7 @@ std::string deflated(std::string_view body) {
   uLongf size = packed.size();
   EXPECT_EQ(compress2(packed.data(), &size, reinterpret_cast<const Bytef*>(body.data()), body.size(), 0),
             Z_OK);
-  std::string saved(1, 3);
+  std::string saved(1, Archive::kFormat);
   Writer(saved).varint(body.size());
   Writer(saved).raw(packed.data(), size);
   return saved;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <random>
 
 #include "tap/logs.h"
 
@@ -29,7 +30,8 @@ Times passing(Nanos sent, Nanos in_function = 100 * kMicrosecond) {
 // Real logs, pulled four times a second into a Recovery and a core.
 class RecoveryTest : public testing::Test {
  protected:
-  RecoveryTest() {
+  // Logs that may have bounds of their own are not given in brief.
+  explicit RecoveryTest(BoundsOf bounds_of = {}) {
     chain_.set_id(1);
     chain_.set_key(std::string(32, 'k'));
     chain_.add_functions()->set_may_drop(true);
@@ -40,7 +42,7 @@ class RecoveryTest : public testing::Test {
       taps_[point].log =
           &taps_[point].logs->begin({1, 0, point == 2 ? tap::Side::kOut : tap::Side::kIn}, 1, 0);
     }
-    open({});
+    open({.bounds_of = std::move(bounds_of)});
   }
 
   // A witness lists the packet as absent if it does not leave within 100 ms.
@@ -186,6 +188,33 @@ TEST_F(RecoveryTest, FetchesNothingForBlockedPacketsOrReorderingWithinARun) {
   EXPECT_THAT(out_.findings, IsEmpty());
   EXPECT_EQ(timed_, kFlow - kFlow / 100);
   EXPECT_EQ(core_->decided({}), kFlow);
+}
+
+// A flow with losses, blocked, slow and repeated packets, and forgeries.
+class RoughFlow : public RecoveryTest {
+ public:
+  RoughFlow(uint64_t seed, BoundsOf bounds_of) : RecoveryTest(std::move(bounds_of)) {
+    std::mt19937_64 random(seed);
+    for (uint32_t serial = 0; serial < kFlow; ++serial) {
+      const uint64_t dice = random() % (20 << seed % 8);
+      Times times = passing(kSecond + serial * 400 * kMicrosecond, dice == 0 ? random() % kSecond : 0);
+      if (dice == 1) std::fill(times.begin() + 1 + random() % 3, times.end(), std::nullopt);
+      if (dice == 2) std::fill(times.begin(), times.begin() + 1 + random() % 3, std::nullopt);
+      send(dice == 3 ? serial - random() % 100 : serial, times);
+    }
+    run_until(10 * kSecond);
+  }
+  void TestBody() override {}
+  const decide::Output& out() const { return out_; }
+};
+
+TEST(Recovery, TellsTheCoreTheSameInBriefAsInFull) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    const RoughFlow in_brief(seed, {});
+    const RoughFlow in_full(seed, [](size_t, uint64_t) { return std::span<const Bounds>(); });
+    EXPECT_THAT(in_full.out().findings, testing::Not(IsEmpty())) << seed;
+    EXPECT_TRUE(in_brief.out() == in_full.out()) << seed;
+  }
 }
 
 TEST_F(RecoveryTest, OneLossCostsOneFetchWhichNamesIt) {
