@@ -52,10 +52,16 @@ const Given::Run* Given::holding(decide::Place place) const {
 
 std::optional<std::optional<Connection>> Given::name(Tag tag, Bounds time, PointLog& log) {
   if (const Connection* known = connections_.find(tag)) return *known;
-  const Run* first = reaching(time.hi);
+  const auto found = name_in_runs(tag, time.hi, time.lo, log);
+  // An earlier owner, who knew the tap's clock less well, may have given it wider bounds than its run has now.
+  return found && !*found ? name_in_runs(tag, time.lo, time.hi, log) : found;
+}
+
+std::optional<std::optional<Connection>> Given::name_in_runs(Tag tag, Nanos reached, Nanos begun_by, PointLog& log) {
+  const Run* first = reaching(reached);
   bool waits = false;
   for (size_t index = first == nullptr ? runs_.size() : first - runs_.begin(), asked = 0;
-       index < runs_.size() && runs_[index].bounds.lo <= time.lo && asked < kMostAskedForAName; ++index) {
+       index < runs_.size() && runs_[index].bounds.lo <= begun_by && asked < kMostAskedForAName; ++index) {
     Run& run = runs_[index];
     if (run.end == run.place) continue;
     ++asked;
