@@ -29,7 +29,8 @@ class Bits {
   // Visits the numbers that it lacks, in order. The last are past its size.
   void for_each_absent(const auto& visit) const {
     for (size_t word = 0; word < words_.size(); ++word) {
-      for (uint64_t rest = ~words_[word]; rest != 0; rest &= rest - 1) visit(64 * word + std::countr_zero(rest));
+      for (uint64_t rest = ~words_[word]; rest != 0; rest &= rest - 1)
+        visit(64 * word + std::countr_zero(rest));
     }
   }
 

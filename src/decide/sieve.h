@@ -14,8 +14,8 @@ namespace cw::decide {
 // stranger's neighbour.
 //
 // A busy chain could not afford to count all through the shadow of a gap. So it is sifted there too, and each
-// packet is doubted and recalled as its hops would. But a stranger ends a shadow's vouching only from the next
-// sifting on.
+// packet is doubted and recalled as its hops would. But a stranger ends a shadow's vouching only from the
+// next sifting on.
 //
 // It numbers the taggers' packets from 1, and follows them down the chain in bands (sieve_follow.cc). Then it
 // takes out those that nothing has kept (sieve.cc).
@@ -37,7 +37,9 @@ class Core::State::Sieve {
     uint32_t at = 0;
     Source source;
 
-    Band after(uint32_t passed) const { return {first + passed, count - passed, parcel, at + passed, source}; }
+    Band after(uint32_t passed) const {
+      return {first + passed, count - passed, parcel, at + passed, source};
+    }
   };
 
   // From this place in a log's parcels on, its sightings are of consecutive packets, or all of none.

@@ -97,7 +97,7 @@ uint32_t Core::State::Sieve::count_passing(const Band& entries, const Band& exit
     if (entered == left && entered == was) count = most;
     while (count < most && entered[count].digest == was[count].digest &&
            is_unharmed(entered[count].envelope_bits() ^ left[count].envelope_bits(),
- entered[count].ttl() - left[count].ttl()))
+                       entered[count].ttl() - left[count].ttl()))
       ++count;
   } else {
     std::array<Sighting, 2> scratch;
@@ -122,7 +122,8 @@ uint32_t Core::State::Sieve::count_passing(const Band& entries, const Band& exit
   return in_time;
 }
 
-// Counting would doubt each exit at that source up to this time. A shadow may yet let later ones be vouched for.
+// Counting would doubt each exit at that source up to this time. A shadow may yet let later ones be vouched
+// for.
 Nanos Core::State::Sieve::doubts_until(Source source) const {
   const Shadow* shadow = state_->counter(source.point - 1, source.instance).only_shadow();
   return shadow == nullptr ? kLongAgo : std::min(shadow->unvouched_until(), state_->now + kOvertakenLimit);
@@ -280,7 +281,8 @@ void Core::State::Sieve::keep_recalled(int hop, const Counter& counter) {
     }
   };
   const Forgotten& forgotten = counter.forgotten();
-  if (in_shadow_ && !counter.may_drop() && forgotten.until() > state_->now && !takes_twins(counter, through_)) {
+  if (in_shadow_ && !counter.may_drop() && forgotten.until() > state_->now &&
+      !takes_twins(counter, through_)) {
     if (forgotten.own_until() > state_->now || !std::exchange(has_looked_up_, true))
       keep_if([&](uint64_t name) { return forgotten.may_have(name, state_->now); });
   }

@@ -38,7 +38,8 @@ class BusyShadow : public testing::TestWithParam<size_t> {
 
   // Its filters must shrink.
   void move() {
-    core_ = std::move(*Core::load(Chain(1), core_.now(), core_.save(1 << 18, 1 << 20), {.inside = GetParam()}));
+    core_ =
+        std::move(*Core::load(Chain(1), core_.now(), core_.save(1 << 18, 1 << 20), {.inside = GetParam()}));
   }
 
   Core core_{Chain(1), 0, {.inside = GetParam()}};

@@ -39,9 +39,11 @@ TEST(Untie, InPlaceGivesTheSameTracesAndSightings) {
     tap::Ties ties;
     for (uint32_t place = 0; place < count; ++place) {
       left[place] = {.digest = digests[place], .envelope = random(), .tag = static_cast<Tag>(random())};
-      tap::Edit edit{.kind = random() % 5 == 0 ? TieKind::kSame : TieKind::kChanged, .trailer = random() % 2 == 0};
+      tap::Edit edit{.kind = random() % 5 == 0 ? TieKind::kSame : TieKind::kChanged,
+                     .trailer = random() % 2 == 0};
       for (size_t field = 0; edit.kind == TieKind::kChanged && field < edit.difference.size(); ++field)
-        edit.difference[field] = static_cast<int>(random() % (field < packet::kSrcPort ? 2 : 0x1ffff)) - 0xffff;
+        edit.difference[field] =
+            static_cast<int>(random() % (field < packet::kSrcPort ? 2 : 0x1ffff)) - 0xffff;
       if (random() % 10 > 0) ties.add(place, edit);
     }
     ties.rank(digests);

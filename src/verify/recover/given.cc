@@ -53,11 +53,13 @@ const Given::Run* Given::holding(decide::Place place) const {
 std::optional<std::optional<Connection>> Given::name(Tag tag, Bounds time, PointLog& log) {
   if (const Connection* known = connections_.find(tag)) return *known;
   const auto found = name_in_runs(tag, time.hi, time.lo, log);
-  // An earlier owner, who knew the tap's clock less well, may have given it wider bounds than its run has now.
+  // An earlier owner, who knew the tap's clock less well, may have given it wider bounds than its run has
+  // now.
   return found && !*found ? name_in_runs(tag, time.lo, time.hi, log) : found;
 }
 
-std::optional<std::optional<Connection>> Given::name_in_runs(Tag tag, Nanos reached, Nanos begun_by, PointLog& log) {
+std::optional<std::optional<Connection>> Given::name_in_runs(Tag tag, Nanos reached, Nanos begun_by,
+                                                             PointLog& log) {
   const Run* first = reaching(reached);
   bool waits = false;
   for (size_t index = first == nullptr ? runs_.size() : first - runs_.begin(), asked = 0;

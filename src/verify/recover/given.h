@@ -40,7 +40,8 @@ class Given {
  private:
   void pop();
   // Asks the first few runs that reach one time, and have begun by the other.
-  std::optional<std::optional<Connection>> name_in_runs(Tag tag, Nanos reached, Nanos begun_by, PointLog& log);
+  std::optional<std::optional<Connection>> name_in_runs(Tag tag, Nanos reached, Nanos begun_by,
+                                                        PointLog& log);
 
   verify::Fifo<Run> runs_;
   // What name() has asked for. It lasts as long as its run, since answers about a long backlog come at once.
