@@ -1,6 +1,6 @@
 # N3202: After a paused witness has filled its ring, the verifier cannot catch up on a chain of 10,000 packets/s, so tampering between healthy taps gets no finding.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 73ce32a2.
@@ -16,11 +16,15 @@ A paused tagger, and a killed witness or exit, also ended in a skip with five su
 **Cause.** Each packet that passed unlogged stays in `Teller::untold_` for 3 s, and each tick walks all of those several times.
 `perf` showed `Fates::origin`, `Teller::tell`, `told_through` and `free_counts` on top. So the cost grows with the square of the rate, and `CatchUp` gives the backlog up after 10 s.
 
-**Test.** `tests/finds/history/full_ring_stalls_verifier.py`, which is expected to fail.
+**Rule.** Once 512 halves wait to be told, one that a gap's count can pay for takes that count at once, and is forgotten. One that shows a sign of a deed still waits: it has a clue, a twin far from any gap, or is foreign to the function above.
+The count is spent as before, so the gap excuses no more. A paid half can no longer be told together with its twin. That was already so past 4,096 excused halves. [The design](../slices.md).
 
-**Tried,** by a developer (a model), on a machine whose load was 60 to 95. Neither was kept.
+**Test.** `BusyGap.N3202_ItsPacketsDoNotWaitToBeExcused`, which fails without the rule, and `N3202_ItExcusesNoMoreThanItsCount`. `Histories.SiftedAsIfBusy` pays at once in half its histories.
+They replace the tester's script, which then told 20 of 20 drops on the real programs (1 run).
+
+**Tried earlier,** by a developer (a model), on a machine whose load was 60 to 95. Neither was kept.
 
 - Less work for each waiting packet: no count of a flood that gaps can pay for, no saving of a core that is too large, and fewer look-ups in `Teller::tell`. The first two had 19 and 25% of the samples. The script still told no drop, and the rest of the profile is flat.
 - No skip while the tap's loss is over and the chain, at its pace, will be past it in 60 s. The shedder then cut the chain instead, in two runs. In a third, with no limit to the shedder's patience, the verdicts were over 40 s late and the chain skipped all the same. That is worse.
 
-The two were not tried together. A real fix must count the packets beside a gap by the run, as [K58](K58-flood-and-tagger-crash.md) needs too.
+We had guessed that a real fix must count the packets beside a gap by the run. It need not: they are still counted one by one, and the cost is linear.
