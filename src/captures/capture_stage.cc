@@ -106,6 +106,8 @@ void CaptureStage::log_ties(const CapturedPacket& packet) {
   const Digest family = family_of(packet.digested.digest);
   if (family != 0 || (packet.tie != kSame && (packet.tie != kPiece || packet.unfinished.empty())))
     log_.tie({.kind = packet.tie, .lacks = packet.lacks, .family = family});
+  else if (packet.lacks != 0)
+    log_.tie({.kind = kUnknown, .lacks = packet.lacks});  // Only a hint, which must not cost it a family.
   for (const Digest whole : packet.unfinished)
     log_.tie({.kind = kPiece, .rest = {.digest = whole}, .family = family_of(whole)});
 }

@@ -453,9 +453,9 @@ void Reconciler::pass_unknown(Dissected frame, packet::Interior::Tie tie) {
   // A link that undoes a function's change has changed the packet too.
   if (originals_.was_succeeded(frame)) frame.identity.digest = other_than(frame.identity.digest, 0);
   pass(frame.identity, frame.snapped || on_both_sides, false);
+  ready_.back()->lacks = tie.lacks | tie.hint;
   if (tie.kind != packet::TieKind::kUnknown || tie.lacks != 0) {
     ready_.back()->tie = tie.kind;
-    ready_.back()->lacks = tie.lacks;
     ready_.back()->untied = tie.stands_for;
     if (place_.allowed != 0) note_unfinished(tie);
   }

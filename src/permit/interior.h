@@ -73,6 +73,8 @@ class Interior {
     bool stays_in_doubt = false;   // Its digest is that of a packet that entered, and must not vouch for it.
     Digest family = 0;  // If kUnknown: it is a packet of this family that was given up, as it entered.
     std::optional<Guess> guess;
+    Permissions hint =
+        0;  // These would excuse a kUnknown. Unlike `lacks`, that shows no packet to be its own.
   };
 
   Interior(const Digester& digester, Settings settings);

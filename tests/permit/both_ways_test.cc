@@ -65,7 +65,7 @@ TEST(BothWays, P18_ASecondBackendIsAFindingThatNamesFlush) {
   nat.pass(segment(udp(kInner), 0, 40), segment(to_backend(1), 0, 40));
   const Interior::Tie tie = nat.pass(segment(udp(kInner), 40, 40), segment(to_backend(2), 40, 40));
   EXPECT_EQ(tie.kind, kUnknown);
-  EXPECT_EQ(tie.lacks, kFlush);
+  EXPECT_EQ(tie.hint, kFlush);
 }
 
 TEST(BothWays, H802_TimestampRepliesGoBackByTheirIds) {

@@ -12,6 +12,8 @@ Control: each packet has its own IP id.
 # Fixed: N840 --seeds 1601 1638
 # Fixed: N840 --firewall --seeds 1735 1748
 # Fixed: N954 --links --seeds 821 821 --most 60
+# Fixed: P18 --seeds 173 173
+# Fixed: P18 --seeds 295 295
 # Open: U11 --links --find --seeds 35 35
 import collections
 import random
