@@ -11,7 +11,7 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) * 2 )))
 export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 
-.PHONY: all demo test test-programs check test-unskipped sanitize fuzz lint format package test-package test-kernel pilot drill configure promtool clean
+.PHONY: all demo test test-programs check test-unskipped sanitize sanitize-programs sanitize-logic sanitize-real-time fuzz lint format package test-package test-kernel pilot drill configure promtool clean
 .NOTPARALLEL:
 
 all: configure
@@ -44,7 +44,7 @@ test-programs: configure promtool build/unpacked/usr/sbin/rsyslogd build/oidc/no
 
 # The kernel's tests have a pass to themselves, in which no two share a CPU. So have the scripts of open bugs, some of
 # which flood the machine.
-CTEST = ctest --output-on-failure --timeout 600
+CTEST = tools/check-disk && ctest --output-on-failure --timeout 600
 KERNEL_PASS = -L '^kernel$$' -j $(shell nproc)
 test: test-programs
 	$(CTEST) --test-dir build -j $(TEST_JOBS) -LE '^(finds|kernel)$$' --output-junit tests.xml
@@ -66,12 +66,22 @@ test-unskipped: test
 # The tests of the product's libraries, under AddressSanitizer and UndefinedBehaviorSanitizer. The spin model
 # runs none of their code.
 UNITS := $(filter-out cli,$(filter $(notdir $(wildcard src/*)),$(notdir $(wildcard tests/*)))) fuzz verdicts
-sanitize: promtool
+REAL_TIME_UNITS := access gateway net os setup tapd
+any_of = ^($(subst $() ,|,$(1)))$$
+SANITIZED = $(CTEST) --test-dir build-sanitize -j $(TEST_JOBS) --timeout 1500
+sanitize: sanitize-real-time sanitize-logic
+
+sanitize-programs: promtool
 	@tools/install-packages test
 	cmake --preset sanitize
 	cmake --build build-sanitize -j $(JOBS) --target chainwitness $(UNITS:%=%_tests)
-	ctest --test-dir build-sanitize -j $(TEST_JOBS) --output-on-failure --timeout 1500 \
-	  -L "^($$(echo $(UNITS) | tr ' ' '|'))$$" -LE '^kernel$$' -E '^RestartModel\.'
+
+sanitize-logic: sanitize-programs
+	$(SANITIZED) -L '$(call any_of,$(filter-out $(REAL_TIME_UNITS) kernel,$(UNITS)))' -E '^RestartModel\.'
+
+# Those on real sockets and clocks, in passes of their own.
+sanitize-real-time: sanitize-programs
+	$(SANITIZED) -L '$(call any_of,$(REAL_TIME_UNITS))'
 	$(CTEST) --test-dir build-sanitize $(KERNEL_PASS)
 
 # `make fuzz FUZZ=-runs=0` runs only the seeds.

@@ -226,6 +226,7 @@ void add_tag(CLI::App& app) {
   command.add_option("--out", options->out, "The tagged capture to write")->required();
   command.add_option("--manifest", options->manifest, "The manifest to write, for verify")->required();
   command.add_option("--index", options->index, "A CSV file to write, with each packet's flow and block");
+  command.add_option("--repeatable-log-id", options->log)->group("");  // Hidden: see TagOptions::log.
   command.add_option("--flows", options->flows, "auto, connection or chain")->capture_default_str();
   command.add_option("--max-delay", options->max_delay, "The longest that a packet is held")
       ->capture_default_str();

@@ -106,7 +106,8 @@ class GuardedCluster : public testing::Test {
   }
 
   static bool soon(const std::function<bool()>& condition) {
-    for (int tries = 0; tries < 1200; ++tries) {
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(60);
+    while (std::chrono::steady_clock::now() < deadline) {
       if (condition()) return true;
       std::this_thread::sleep_for(std::chrono::milliseconds(50));
     }

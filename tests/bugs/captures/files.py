@@ -5,6 +5,7 @@ the fault stands, 0 once it is mended, and 2 if the script itself failed. `--con
 """
 import collections
 import csv
+import hashlib
 import json
 import os
 import struct
@@ -17,6 +18,7 @@ from testbed.script import outcome_of
 
 PROGRAM = os.path.abspath(os.environ.get("CHAINWITNESS", "build/chainwitness"))
 CONTROL = "--control" in sys.argv
+SEED = int(os.environ.get("KEY_SEED", 1))  # Gives the key and the log's id, and so every hold.
 US, MS, SECOND = 10**3, 10**6, 10**9
 START = 1_800_000_000 * SECOND
 CLIENT, SERVER = bytes([192, 0, 2, 10]), bytes([198, 51, 100, 20])
@@ -127,6 +129,7 @@ def run(*words, seconds=150, **options):
 
 
 TAG_OPTIONS = ("--key", "key", "--out", "tagged", "--manifest", "manifest", "--index", "index.csv")
+TAG_OPTIONS += ("--repeatable-log-id", str(2 * SEED + 1))
 
 
 def tag(packets=None):
@@ -158,7 +161,8 @@ def main(check):
     """`check` returns whether the fault stands, and what it saw."""
 
     def job():
-        assert run("keygen", "key").code == 0
+        with open("key", "w") as key:
+            print(hashlib.sha256(b"%d" % SEED).hexdigest(), file=key)
         return check()
 
     with tempfile.TemporaryDirectory() as folder:
