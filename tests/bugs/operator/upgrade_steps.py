@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Follows the upgrade steps of CHANGELOG.md under traffic. Every verdict must be kept, and new ones must follow.
+"""Follows the upgrade steps of docs/upgrading.md under traffic. Every verdict must be kept, and new ones must follow.
 
 $CHAINWITNESS_OLD is the release to upgrade from; by default it is this one. A flag names the way of installing:
 --copies (of the set-up folder), --bundles, --up or --units (both in one folder). With --restart the steps are those
