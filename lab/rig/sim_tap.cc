@@ -14,8 +14,9 @@ SimTap::SimTap(sim::Process& process, tap::Role role, const std::string& node, S
       socket_datagrams_(sizes.socket_datagrams),
       tap_(tap::Tap::make({role, node, process.random(), sizes.log_bytes}, *this)) {
   process.serve(tap::kPull, [this](const std::string& request, const Runtime::Reply& reply) {
-    const Result<tap::Pull> pull = tap::decode_pull(request);
+    Result<tap::Pull> pull = tap::decode_pull(request);
     if (!pull) return reply(pull.error());
+    if (const Status passed = screen_ ? screen_(*pull) : Status(); !passed) return reply(passed.error());
     const Nanos pause_before = std::exchange(pause_before_, kLongAgo);
     catch_up();
     handle(Side::kIn, {});

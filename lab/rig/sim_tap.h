@@ -51,6 +51,9 @@ class SimTap final : private tap::Outlet {
   // Has the tap lie.
   void distort_answers(std::function<void(tap::PullAnswer&)> distort) { distort_ = std::move(distort); }
 
+  // Has each pull pass this first, as it does a node's gate.
+  void screen_pulls(std::function<Status(tap::Pull&)> screen) { screen_ = std::move(screen); }
+
   tap::Tap& tap() { return *tap_; }
 
  private:
@@ -90,6 +93,7 @@ class SimTap final : private tap::Outlet {
   Nanos turn_began_ = 0;
   std::function<bool(const Sent&)> refuses_;
   std::function<void(tap::PullAnswer&)> distort_;
+  std::function<Status(tap::Pull&)> screen_;
   Nanos pause_before_ = kLongAgo;
 };
 

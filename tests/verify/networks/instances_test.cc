@@ -3,6 +3,7 @@
 
 #include "base/verdict_text.h"
 #include "lab/rig/network_rig.h"
+#include "verify/limits.h"
 
 namespace cw::lab::instances_test {
 namespace {
@@ -238,9 +239,86 @@ TEST_F(Instances, N3403_NorIsOneOnceThePathHasChanged) {
   EXPECT_EQ(rig->finish().findings.size(), 1);
 }
 
-TEST_F(Instances, Open_N3065_NorDoesALongOne) {
-  const size_t told = drops_told(true, 45 * kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(told, 5), "told");
+// Its tap looks like a dead one. The report holds each untold drop to a verdict of unknown contents.
+TEST_F(Instances, N3065_ALongOneLeavesItUnknown) { EXPECT_EQ(drops_told(true, 45 * kSecond), 0); }
+
+// The chain moves, and one witness hears of that only after `lag`. Until then it refuses the new owner, or
+// answers with no log. The first link drops ten packets.
+size_t drops_told_after_a_move(bool refuses, Nanos lag) {
+  NetworkRig rig(1, {{"tagger"}, {"fw", 2}, {"exit"}}, 200);
+  rig.run_traffic(5 * kSecond);
+  std::vector<tap::Subscribe> withheld;
+  sim::Process& witness = rig.tap(kFirewall, 1);
+  witness.program<SimTap>()->screen_pulls([&, hears = witness.now() + lag](tap::Pull& pull) -> Status {
+    if (witness.now() < hears && refuses) return fail(Code::kDenied, "it verifies none of this tap's chains");
+    std::ranges::move(std::exchange(pull.subscribe, {}), std::back_inserter(withheld));
+    if (witness.now() >= hears && !pull.questions_only) pull.subscribe = std::exchange(withheld, {});
+    return {};
+  });
+  rig.verifier().restart();
+  for (int drop = 0; drop < 10; ++drop) {
+    rig.tamper({Kind::kDrop, kFirewall});
+    rig.run_traffic(400 * kMillisecond);
+  }
+  rig.run_traffic(11 * kSecond);
+  EXPECT_LT(rig.lag(), 5 * kSecond);
+  const NetworkRig::Report report = rig.finish();
+  EXPECT_THAT(report.wrongs, IsEmpty());
+  return report.findings.size();
+}
+
+TEST_F(Instances, P25_ANewOwnerWaitsForOneThatHasYetToHearOfTheMove) {
+  for (const bool refuses : {false, true}) {
+    EXPECT_EQ(drops_told_after_a_move(refuses, 4600 * kMillisecond), 10) << refuses;
+    EXPECT_EQ(drops_told_after_a_move(refuses, 25 * kSecond), 0) << refuses;
+  }
+}
+
+// The exit's machine stands still while no verifier runs, and misses a packet.
+TEST_F(Instances, N595_ASilentOneHidesNoStandstillFromANewOwner) {
+  for (const Nanos standstill : {Nanos{0}, 500 * kMillisecond}) {
+    open(2, 1);
+    rig->steer(kFirewall, {0});
+    run(1);
+    rig->verifier().kill();
+    rig->tap(kFirewall, 1).power_off();
+    run(1);
+    rig->tamper({Kind::kDrop, kExit});
+    rig->tap(kExit, 0).lose_time(standstill);
+    run(1);
+    rig->verifier().start();
+    run(10);
+    EXPECT_EQ(rig->finish().findings.size(), standstill == 0 ? 1 : 0);
+  }
+}
+
+// Its tap begins 2 s after it is listed, and it gets no traffic. Every link and the IDS drop packets.
+TEST_F(Instances, P25_OneThatJoinsExcusesOnlyWhatTheLinkCanHaveSentItUnlogged) {
+  for (const int stage : {kFirewall, kIds, kExit}) {
+    for (const bool moves : {false, true}) {
+      open(1, 1, 1, 200);
+      const Nanos listed = since + 2 * kSecond;
+      for (int tenth = 0; tenth < 70; ++tenth) {
+        if (tenth == 20) {
+          rig->list(stage, {0, 1});
+          rig->tap(stage, 1).kill();
+          if (moves) rig->verifier().restart();
+        }
+        if (tenth == 40) rig->tap(stage, 1).start();
+        for (const int link : {kFirewall, kIds, kExit}) rig->tamper({Kind::kDrop, link});
+        rig->tamper({.kind = Kind::kDrop, .stage = kIds, .inside = true});
+        run(0.1);
+      }
+      run(4);
+      const NetworkRig::Report report = rig->finish();
+      EXPECT_THAT(report.wrongs, IsEmpty());
+      for (const NetworkRig::Done& deed : report.hidden) {
+        EXPECT_TRUE(deed.stage == stage && !deed.inside) << stage << " " << moves;
+        EXPECT_GE(deed.time, listed - 2 * verify::kClockError);
+        EXPECT_LE(deed.time, listed + 3 * kSecond);  // The verifier finds it up within a second.
+      }
+    }
+  }
 }
 
 TEST_F(Instances, AFindingNamesTheInstance) {
