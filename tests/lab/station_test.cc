@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "lab/check/histogram.h"
+#include "lab/live/clock_watch.h"
 #include "lab/traffic/frame.h"
 #include "lab/traffic/packet_builder.h"
 #include "packet/vxlan.h"
@@ -488,6 +489,16 @@ TEST(DelayLine, ReleasesInOrderOfTime) {
   std::vector<int> order;
   line.release(9, [&](int which, Bytes bytes, Nanos) { order.push_back(bytes[2] == which ? which : -1); });
   EXPECT_EQ(order, (std::vector{0, 3, 5, 4, 1, 2}));
+}
+
+TEST(ClockWatch, N3302_FindsEachStepOnceAndNoneInASlowReading) {
+  ClockWatch watch(50);
+  EXPECT_EQ(watch.step(3, 0), 0);
+  EXPECT_EQ(watch.step(900, 0), 0);
+  EXPECT_EQ(watch.step(13'000, 13'001), 13'000);
+  EXPECT_EQ(watch.step(13'000, 13'000), 0);
+  EXPECT_EQ(watch.step(12'970, 12'970), 0);
+  EXPECT_EQ(watch.step(12'940, 12'940), -60) << "small steps add up";
 }
 
 }  // namespace

@@ -264,11 +264,11 @@ TEST(Keepalives, K31_ADeedLongAfterARestartIsToldWhereTheLogsShowIt) {
   EXPECT_THAT(wrong_stories({371, 1311, 1468, 3789, 5163, 5293}, KeepaliveStory::kNotTold), IsEmpty());
 }
 
-TEST(Keepalives, Open_K31_ADeedLongAfterARestartIsTold) {
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_THAT(wrong_stories({371, 1177, 1311, 1468, 3789, 5163, 5293}, KeepaliveStory::kNotTold),
-                  IsEmpty()),
-      "");
+// After its gap, the replay has the logs of a copy that the link held for one period.
+TEST(Keepalives, K31_OneThatTheyCannotShowIsUntoldAndNothingElseIsWrong) {
+  EXPECT_THAT(wrong_stories({1177}, KeepaliveStory::kNotTold), testing::SizeIs(1));
+  EXPECT_THAT(wrong_stories({1177}, KeepaliveStory::kAccused), IsEmpty());
+  EXPECT_THAT(wrong_stories({1177}, KeepaliveStory::kVouchedFor), IsEmpty());
 }
 
 TEST(Keepalives, K43_ANewVerifierTellsNoRerouteAgain) {
