@@ -1,7 +1,7 @@
 # H308: A new `drop` or `send` selector hides 3 s of earlier drops and of later injections, and a new `nat` or `normalize` does so inside its function.
 
 Status: open
-Class: CLEAN
+Class: CAUTIOUS
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run.
 
@@ -15,3 +15,5 @@ Class: CLEAN
 **What is left.** `drop` or `send` for some packets, and `select`, change the legs and so take a new core. A witness still takes new ties for `nat`, `normalize`, `reject` and `flush`, which is a gap inside that function. Keeping the former ties was tried and undone.
 
 **Test.** `AChange.H308_*`; two of them hid 150 and 45 deeds without the fix. `HeldPackets.H308_*` plays an honest NAT through such changes. `AChange.Open_H308_*` shows the selectors.
+
+**Its class,** by a study (a model). All 23 hidden deeds of the test lie in `settings_changed` verdicts, of unknown contents.

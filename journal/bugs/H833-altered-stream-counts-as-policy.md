@@ -1,7 +1,7 @@
 # H833: In capture files, a function with nat and normalize that alters every segment and shifts its numbers is told only as a few injections.
 
 Status: open
-Class: CLEAN
+Class: OTHER
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
 
@@ -24,3 +24,5 @@ A larger budget would only move the limit. To end the search at a nearly equal p
 `tests/bugs/captures/altered_stream_untold.py --nat` is expected to fail.
 
 **Weighed again,** and not built. An index of each packet's 16-byte blocks would make the search for a piece cheap, but takes about 60 entries a packet in a live witness too. Putting fewer packets inside would pass the script, and only move the limit to faster streams.
+
+**Its class,** by a study (a model). `verify` exits 1 and names the guilty function, with `modify` under `or`. The other 25 verdicts are unknown.

@@ -44,4 +44,4 @@ The present ones are the shortest of 60,000 random small logs whose answers diff
 
 Those six pinned tests are back, beside the direct ones.
 
-**Test of what is open.** `Simulations.Open_U13_*` plays the seeds that fail in the larger samples.
+**Test of what is open.** `Simulations.Open_N4300_*` plays the seeds that fail in the larger samples.

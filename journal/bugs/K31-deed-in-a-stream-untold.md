@@ -1,6 +1,6 @@
 # K31: After a tap's restart or a new key, deeds in an unbroken stream of identical packets can go without a finding, about as many as it sends in 0.7 s plus the chain's delay, in blocks of unknown contents
 
-Status: open
+Status: limit
 Class: CLEAN
 
 **Found by.** The project's own list of known wrong answers.
@@ -44,4 +44,10 @@ Four of the seven are now told. The other three were traced:
 - **1177** is the limit. A tap refused two copies of a lone keepalive, and its count is only an upper bound. Had it refused one, and the link since held each copy for one period, the logs would be those of the later replay.
 - **371 and 5163** were not. The exit restarted within 36 s of a new key, and the early renaming made a gap at every point. Without that gap the two hops' counts would have been exact.
 
-**Test.** `Keepalives.Open_K31_ADeedLongAfterARestartIsTold`. `StreamTiming.K31_ARestartBesideAHopExcusesNoLaterReplay` now passes.
+**Test.** `StreamTiming.K31_ARestartBesideAHopExcusesNoLaterReplay` now passes.
+
+**Proof of the limit.** Copies have one digest, so logs show only how many entered and left a hop, and when. After a gap the number inside is unknown by as many as the gap can have missed.
+A replay then has the logs of an unlogged copy that the hop held for one period, and a drop those of a queue that is one period longer. Both are within an honest hop's limits, so a finding would accuse one.
+The stream's blocks are of unknown contents until other packets or a pause show it drained. Of the seven seeds only 1177 is left, and is of this kind.
+
+**Test.** `Keepalives.K31_*`: six seeds are told, and the seventh is neither accused nor vouched for.

@@ -1,7 +1,7 @@
 # N1520: In 1 of 15 runs with the fix, a tagger read no_evidence and tap_blind for seconds, with no known cause.
 
 Status: open
-Class: WRONG
+Class: CAUTIOUS
 
 **Found by.** A developer (a model), on the real programs at a load of 100. Honest traffic before two exits read as `drop` and `inject` in 2 of 2 runs. Another traced it.
 
@@ -29,3 +29,5 @@ With the same spin on both sides of taking the place, none of 15 runs had a fals
 **Reopened.** This entry was "on a starved machine, a record's late time may accuse honest traffic", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: In 1 of 15 runs with the fix, a tagger read `no_evidence` and `tap_blind` for seconds, with no known cause.
 
 **No test can show what is left.** It was seen once, on a patched program, and its log was not kept. A skipped backlog also leaves `tap_blind` at the tagger on a starved machine ([N2964](N2964-starved-chain-skips-a-pause-as-blind.md)), but our runs of that had no `no_evidence`. So it is not traced.
+
+**Its class,** by a study (a model). What is left is a passing unknown, on a patched program. That is from reading.

@@ -1,7 +1,7 @@
 # N1760: Aimed drops pass for congestion, up to what the queue lost of other traffic, and are then not pushed by default.
 
 Status: open
-Class: WRONG
+Class: OTHER
 
 **Found by.** A tester (a model), on the real programs.
 
@@ -25,3 +25,5 @@ Nothing more was built. A developer (a model) weighed two ways:
 - Have the tap name the frames that its queue drops. That would mend both halves. It needs a new kernel program, on a tracepoint of the whole host, and a new kind of record.
 
 **Test of what is open.** `QueueLossesTest.Open_N1760_*`, for merged frames.
+
+**Its class,** by a study (a model). Verdict, kind, hop and count are right. The label says only that a queue counted as many. That is from reading.

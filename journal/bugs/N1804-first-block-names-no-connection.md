@@ -1,7 +1,7 @@
 # N1804: in the full fleet run, the checker could not match some blocks to packets
 
 Status: open
-Class: WRONG
+Class: TEST
 
 **Found by.** [The full fleet run](../full-fleet.md), on three of its busy machines. The class is the cautious one, since nothing is traced.
 
@@ -17,3 +17,5 @@ that was never named, and makes no exception for a mixed block. A mixed block na
 The checker should give such a block the packets of its tag. That the two were mixed is not shown, and the third machine's case is not traced.
 
 That fault of the checker is mended, as [N2923](N2923-checker-refuses-mixed-first-block.md).
+
+**Its class,** by a study (a model). What was traced is the checker's fault. The rest concerns blocks of unknown contents, was never reproduced, and is not shown to be right.

@@ -1,7 +1,7 @@
 # N1805: five of the last eight live checks had violations
 
 Status: open
-Class: WRONG
+Class: TEST
 
 **Found by.** The repeat of [the outside check](../last-promise-check.md), on 2c6e3d6c, with builds on the same machine. Nothing is traced, so the class is the cautious one.
 
@@ -33,3 +33,5 @@ and 9 `tampering_unnamed`. All 49 that were printed are on the chain of 3,000 pa
 The check was left as it is, since a skip at that rate should not pass unseen. The wrong connection did not come back. [N2982](N2982-live-check-behind-a-nat.md) mended a fault of matching that could give one.
 
 **No test of its own can be expected to fail.** CI does not run the live check, and a seed does not fix its timing. The late verdicts have K88's test. The wrong connection was seen once, and its record was not kept.
+
+**Its class,** by a study (a model). What was traced is late verdicts, or the check's own fault. One wrong connection was never reproduced, and is not shown to be right.

@@ -1,7 +1,7 @@
 # N2880: If a wall clock is 2 s off, and both a verifier and its replica of group 0 were away across a new `may_drop`, earlier drops in its backlog get no finding.
 
 Status: open
-Class: CLEAN
+Class: CAUTIOUS
 
 **Found by.** A developer (a model), while fixing N2604, in the simulator alone.
 
@@ -11,3 +11,5 @@ The drops then read `settings_changed`, and are never clean. By reading, the sam
 **Fix.** None. The verifier could ask the other replicas. If all have restarted, only the taps can say when they last had the old settings confirmed.
 
 **Test.** `AnUndatedChange.Open_N2880_*`.
+
+**Its class,** by a study (a model). The drops read `settings_changed`, and none is vouched for.

@@ -1,6 +1,6 @@
 # N3065: If an instance's tap is cut off for over 30 s while its chain is behind, drops there from before the cut get no finding.
 
-Status: open
+Status: limit
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 74e59a0b.
@@ -22,6 +22,9 @@ And a tap that answers but has lost its log was waited for too, which `NetworkFa
 
 **What is left.** A shorter backlog, a longer cut, or a change of path meanwhile ([N3403](N3403-spared-instance-prolongs-new-paths-gap.md)). Until it answers, a tap that is cut off looks like a dead one, and to wait for ever would let one dead instance stop a chain's verdicts. The time is told as `tap_blind`.
 
-**Test.** `Instances.N3065_*`, and `Instances.Open_N3065_*` for what is left. We saw the first fail without the fix.
+**Test.** `Instances.N3065_*`. We saw the first fail without the fix.
 
 **Review of the tests,** by a second model. The new tests play the deleted script's case, and demand the same findings or more exact ones.
+
+**Proof of the limit.** Until a tap answers, the verifier sees the same of one that is cut off and one that is dead. If it waits for ever, one dead instance stops the chain's verdicts, against promise 6.
+So it gives up after some time, and a longer cut finds those blocks with final verdicts, which promise 5 keeps. They are `tap_blind`, with an incident. `Instances.N3065_ALongOne*` holds each untold drop to such a verdict.

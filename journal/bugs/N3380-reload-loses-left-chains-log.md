@@ -1,7 +1,7 @@
 # N3380: A reload of a witness that was taken out of a chain loses its unread log, so tampering in that backlog gets no finding.
 
 Status: open
-Class: CLEAN
+Class: CAUTIOUS
 
 **Found by.** A developer (a model), on the real programs, while looking for [N3203](N3203-reload-loses-removed-chains-log.md)'s mistake elsewhere.
 
@@ -18,3 +18,5 @@ None of the drops got a finding (1 run). They read `tap_blind` at that instance.
 It was taken out again. The third needs the left chains' readers to be stored or handed on, and then kept current. That changes who may read a tap, and there was no time to test it.
 
 **Test.** `AWitness.Open_N3380_*` shows the first cause.
+
+**Its class,** by a study (a model). The reload costs what a restart does, and reads `tap_blind`. That is from reading.

@@ -1,6 +1,6 @@
-# N3381: If the ledger, the verifier and all taps but one restart, a fast wall clock hides what that tap's function did meanwhile.
+# N3381: If the ledger, the verifier and all taps but one restart, what that tap's function did meanwhile is of unknown contents.
 
-Status: open
+Status: limit
 Class: CLEAN
 
 **Found by.** A developer (a model). It is what the fix of [N3204](N3204-fast-verifier-clock-excuses-outage.md) leaves, and has been shown only in simulated time.
@@ -12,4 +12,9 @@ Class: CLEAN
 **What failed.** To let such a ledger clear the tap. A true standstill with right wall clocks gives the same readings, and then reads `drop` (`Sleeps.N3204_NorIf*`).
 So with the ledger down the backlog may have to stay unproven. The chain that was behind could be mended, if the ledger dated each checkpoint.
 
-**Test.** `Sleeps.Open_N3381_*`, which is expected to fail.
+**Proof of the limit.** One tap has kept its clock, and the ledger's has lost time. In one history that tap's machine stands still for 1 s, and every wall clock is right. In the other it runs on, its function drops the same packets, and the new verifier's wall clock is 1 s fast.
+Every steady clock but the tap's has begun again, so all readings agree. The first must not be `tampered`, so the second cannot be.
+
+A slow wall clock hides a standstill in the same way, so right wall clocks prove nothing either ([N595](N595-short-standstill-missed.md)). The backlog is therefore of unknown contents whenever the ledger has changed its leader since the checkpoint. The chain that was only behind is mended, since the ledger dates each checkpoint.
+
+**Test.** `Sleeps.N3381_*` checks that there is no finding, and that a record covers the time.

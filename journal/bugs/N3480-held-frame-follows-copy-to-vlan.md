@@ -1,6 +1,6 @@
 # N3480: A live function's held frame is held to the VLAN of a copy that came 4 s later, so a move there reads clean and an honest release is unknown.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 2895c75c.
@@ -14,4 +14,6 @@ From reading, it came with [N3440](N3440-held-frame-moves-vlan-after-retry.md)'s
 
 **Cause,** from reading. `VlanWatch::enter` forgets the VLAN of a copy that it gives up. `admit` then holds a further exit to the entries that are left, though none of their copies is inside.
 
-**Test.** `tests/bugs/verdicts/held_frame_follows_copy_to_vlan.py` shows the false `clean`. The doubt has no test.
+**Fix.** A copy that seems blocked keeps its VLAN for 34 s, as long as the function may hold it, and only ranks below newer copies. That deletes the flag for copies that were given up, and ends the needless doubt too.
+
+**Test.** `Unchecked.N3480_AHeldCopy*` has both cases, and `tests/bugs/verdicts/held_frame_follows_copy_to_vlan.py` the first. A study (a model) saw both fail without the fix; that is not our own run.

@@ -1,6 +1,6 @@
 # N387: A function that may drop can inject with no finding for 33 s after its witness restarts.
 
-Status: open
+Status: limit
 Class: CLEAN
 
 A second new key no longer gives that excuse: [settings-as-a-history.md](../settings-as-a-history.md), `AChange.N387_*`.
@@ -20,8 +20,11 @@ since, since a checkpoint lists no blocked packet.
 A count of the lost records is no bound either, since a function can block as many as it likes. Only their digests would do.
 Keeping all records for 30 s had been tried before. It stops at 65,536, counts against the tenant's memory, and does not help a new verifier or key.
 
-**Test.** `HeldPackets.Open_N387_*` shows what is left, at a function that may both drop and translate.
-
 **Cost.** None yet.
 
 **Reopened.** This entry was "a blocked packet that comes out after its witness's restart can read `inject`", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A function that may drop can inject with no finding for 33 s after its witness restarts, or after a second new key. The requirements allow 3 s.
+
+**Proof of the limit.** Only its witness can tie a translated packet to the one that entered: the verifier's digests cover the fields that a NAT rewrites. A witness that has restarted has lost the headers of what the function still holds, which it may do for 30 s after the 3 s.
+So a held packet that leaves translated, and a forgery, leave the same logs. The first must not be `inject`, so both read `late_or_injected`, which is never clean and raises an incident. Where the function rewrites nothing, the verifier's own names decide.
+
+**Test.** `HeldPackets.N387_AForgeryIsToldFrom33s*` has a forgery on each side of the limit.

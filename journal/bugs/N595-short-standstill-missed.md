@@ -1,6 +1,6 @@
 # N595: Packets that a machine misses in a short, unseen standstill read drop.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A developer (a model), while fixing [N379](N379-unaware-suspend-accuses.md). It has not been shown on the real programs.
@@ -48,3 +48,23 @@ and a lone clock's standstill that the wall clocks' difference or the last verdi
 
 **Review of that proposal,** by a second model. It stays open. The first three cases are limits. In the other two the verifier knows that it cannot tell, and "unknown" is possible. What failed doubted every hop, which is why N430 came back: its drops are far from the tap that slept.
 Not tried: to doubt only the two hops beside that tap, only in that backlog, and only losses that fit in the clock's error. A false `drop` is worse than that loss of coverage.
+
+**Third fix,** by a developer (a model). One rule: a clock counts as having stood still unless a second steady clock bears it out.
+
+| Hole | Rule | Test, which failed without it |
+|---|---|---|
+| A sleep in the backlog hid a standstill of under 1 s. | The two hops beside that tap prove nothing of the backlog. Drops between other taps are still told, so N430 stays mended. A next owner gets that doubt for all hops. | `Sleeps.N595_ASleepInTheSameBacklog*` was the expected failure. |
+| So did one while the same owner was cut off from the tap. | The same | `Sleeps.N595_NorDoesASleep*` |
+| A lone clock was compared with wall clocks. A slow one hid its standstill, and so did a late verdict ([P34](P34-late-verdict-hides-standstill.md)). | The ledger dates each checkpoint, and gives its age only if one leader's clock has run ever since. A lone clock must agree with that, within 0.5 s of trips. The comparison of wall clocks is deleted. | `Sleeps.N595_NorIfTheNewOwnersWallClockIsSlow`, `Sleeps.P34_*` |
+| A new owner compared the clocks only when a log started. If an instance was silent then, it never did. | It does so before its first step, also once a tap is given up. | `Instances.N595_*` |
+
+The ledger's age also shows a standstill that all the taps share. `ClockNote.N595_*` and `ClockSteps.N595_*` were written with the fix, and not seen to fail.
+
+| Option for the ledger's clock | Verdict |
+|---|---|
+| Count across elections, and allow 2 s | That clock loses each election's time, so a standstill about as long would be missed. |
+| Add what the new leader measured of the outage | A follower keeps the least offset that it has seen, which drifts by seconds in a day. It is no bound. |
+| **Give no age across a change of leader** | A lone clock's backlog is then unknown: [N3381](N3381-fast-clock-and-ledger-down.md). |
+
+**What is left** is the limit that the requirements list: a standstill that fits in 10 ms, the round trips and the drift. For a lone clock the round trips include the checkpoint's way to the ledger.
+No real machine was paused or suspended.

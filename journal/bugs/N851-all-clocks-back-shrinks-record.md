@@ -1,6 +1,6 @@
 # N851: If all clocks step back while the ledger is down too, a lost log's record may be dated too short.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A developer (a model), on the real programs. It is the remainder that [N594](N594-reboot-with-step-back-shrinks-record.md) names.
@@ -19,8 +19,6 @@ If the ledger was down too, the record's dates may still be short, but they are 
 
 **Reopened.** This entry was "if the verifiers' clocks go back with the tagger's in a power cut, the record of the lost log covers none of its blocks", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: If all clocks step back while the ledger is down too, a lost log's record may be dated too short.
 
-**Test of what is open.** `RecordAfterAPowerCut.Open_N851_*`.
-
 **Why no fix is possible,** by a developer (a model).
 
 Take two histories that agree until the ledger and the verifiers stop, at the date T. In the first the taps stop then too, and all start again 10 s later.
@@ -34,3 +32,10 @@ What can be said is said: the record is `unverifiable`, its range has no end, an
 
 **Review,** by a second model. It stays open. The proof holds only for a step that the outage hides, so that the clocks still read later than the mark. In the first case and in the test they read 22 s *earlier*, which no ordinary power cut gives. There the verifier knows that it cannot date the record, and can say so.
 The dates matter, since [the manual](../../docs/reference/verdicts.md) has the record stand for "every block between its two times". A fix is to mark those times as unknown when the clock is seen to have gone back, and to let the record stand for its log's remaining blocks.
+
+**Second fix,** by a developer (a model). An open-ended record has `dates_unknown` if the tagger's clock is seen to have gone back by over 1 s since the mark. It then stands for the rest of its log, whatever its times say. Searches find it as before, since they go by the ledger's order.
+
+The plan was to flag it only if no tap's clock was left. That needed one more field in the checkpoint, for the next owner. And after any step back the record's times also cover blocks that have verdicts, so the plainer rule is no less true.
+A step that the outage hides cannot be seen, as the proof above shows. The strays of the other taps' lost logs have the record's times, and no flag.
+
+**Test.** `RecordAfterAPowerCut.N851_*` replaces the expected failure, whose demand no verifier can meet. It needs the new field, so it was not run without the fix.

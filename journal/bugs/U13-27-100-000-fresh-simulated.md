@@ -1,6 +1,6 @@
-# U13: About one fresh simulated seed in 5,000 fails the audit, mostly by doubting too much or by leaving a deed untold.
+# U13: About one fresh simulated seed in 5,000 failed the audit, and in one a stray was dated before a time that was called complete.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A model that listed what the documents and tests of 27175e74 admit. What follows is from its list, and is not our own run.
@@ -39,8 +39,6 @@ None has a harmed block vouched for, or a finding on an untouched connection. On
 - 73100047398: the chain's findings count one packet more than there were deeds. The audit blames the last finding, which is right. The tagger was killed, and the verifiers lost power twice.
 - 74200001486: an injection gets no finding of its own, at the end of pauses of the tagger and a witness of 8 and 13 s. It fails on 518afbab too.
 
-**Test.** `Simulations.Open_U13_*`.
-
 **Review of the audit,** by a second model. It is stricter: without a NAT, a harmed lookalike now excuses doubt only in its own connection. No pinned seed was removed.
 
 **The last sweep,** by a developer (a model): 27,500 seeds from 82200000000, all on a060656f, in 24 minutes of six shared cores. The 100,000 did not fit. Seven broke the audit, and none had a harmed block vouched for or a finding on an untouched connection.
@@ -59,3 +57,10 @@ All but the last fail on 73ce32a2 too. Those six were not traced.
 One of 3,000 on earlier code failed too, 81100000812: an injection is excused 4 s after a power cut.
 
 **Review of the tests,** by a second model. The last sweep's seeds were added to this open bug's expected failure and none was taken out, so it takes more to close it than before.
+
+**The one wrong answer,** traced by a study (a model). In 82200009842 the wall clock had stepped back. A new owner took a stray from the checkpoint as dated by today's clock, and so told it before a time that readers had been given as complete. It now goes by the checkpoint's clock.
+
+A developer (a model) then played all 15 seeds that are named above. Nine pass, some only because their stories have moved. Three doubt too much ([N1802](N1802-needless-doubt-in-a-sweep.md)). In three a deed has no finding of its own, and lies in a verdict of unknown contents ([N4300](N4300-deed-beside-overflow-only-doubted.md)).
+This closes the seeds that are known. It does not show that every fresh seed passes.
+
+**Test.** `Simulations.U13_Date*` failed without the fix in the study's run. `Simulations.U13_VouchForNoDeed*` holds the others to those two kinds of fault.

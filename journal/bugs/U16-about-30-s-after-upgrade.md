@@ -1,7 +1,7 @@
 # U16: For about 30 s after an upgrade, a lost core or a move under tampering, real deeds are shown as sequels with packets: 0 and not counted.
 
 Status: open
-Class: WRONG
+Class: OTHER
 
 **Found by.** A model that listed what the documents and tests of 27175e74 admit. What follows is from its list, and is not our own run.
 
@@ -16,3 +16,5 @@ For about 30 s after an upgrade, a lost core or a move under tampering, real dee
 **Tried, and undone.** A developer (a model) put the names of up to 32,768 forgotten missing packets into Bloom filters in `Matching`. The test then counted the injection, and still not a late packet.
 But the filters lost their names at a renaming, so in 10 of the `Histories` a new key changed the answers. A next attempt should add each packet's next name too, as `Counter::shed` does.
 `Overflow.WithOneDropInIt*` must then expect a counted injection.
+
+**Its class,** by a study (a model). The verdict is `tampered`, with the right kind and hop. Only `packets` is low, and the manual calls a sequel a possible deed of its own. That is from reading.

@@ -1,6 +1,6 @@
 # U17: Honest networks read as tampering: a router's own ICMP error, NAT64, and changes inside tunnels.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A model that listed what the documents and tests of 27175e74 admit. What follows is from its list, and is not our own run.
@@ -20,7 +20,13 @@ A setting for each link would be narrower, but needs the routed link's machinery
 **Test.** `Excuses.U17_*`. Two of them replace the tests that were expected to fail, and check that the same deed is `modify` without its setting. They run real taps and a verifier in simulated time. We did not try the settings on a live cluster.
 
 **What is left.** Nothing was tried for it. A router's error is a packet that an untrusted link made, so it needs a check of its quote at the next tap. Until then the router can be made a function with `reject`. NAT64 and changes inside tunnels each need new rules for tying.
-`Excuses.Open_U17_*` is expected to fail, for the router's error.
 
 **Review of the tests,** by a second model. The two replaced tests asked that a link change DSCP or padding unasked, which the manual says is caught. The new ones check both sides.
 We also gave and withdrew both settings on a live chain, across a new key, once with taps cut off at each change. In both runs the 20 allowed changes had no finding, and the 12 others were `modify`.
+
+**The rest,** by a study and a developer (models). A log has no ICMP type or quote, so a router's error and a forged one leave the same evidence. An extra ICMP packet on a `routed` link is therefore an `unchecked_change` stray, with a `coverage_lost` incident, and accuses nobody.
+Forged ICMP there gets no more than that. On a plain link it is still `inject`, and so is any other protocol. The packet whose TTL ran out is a real loss, and stays a `drop`.
+
+NAT64 and changes inside tunnels have no permission. A function is trusted only to do what its settings allow, so those findings are right. They are missing features, and the manual lists them.
+
+**Test.** `Excuses.U17_ARouterOnALink*` was the expected failure.

@@ -10,3 +10,5 @@ An upgrade raises up to five `coverage_lost` incidents a chain, and two restarts
 **How to see it.** no test
 
 **Test.** None yet.
+
+**By a study (a model),** each incident is true, and promise 4 demands it. The 10 s are the incident's span, as the manual now says.

@@ -1,7 +1,7 @@
 # U7: A function that may hold very many packets can inject with only a doubt for 30 s, after a move or a new key.
 
 Status: open
-Class: CLEAN
+Class: CAUTIOUS
 
 **Found by.** A model that listed what the documents and tests of 27175e74 admit. What follows is from its list, and is not our own run.
 
@@ -14,3 +14,5 @@ A move with a trimmed checkpoint excuses injections for 6 s after a gap, and for
 **What is left.** A checkpoint's filters weaken above 87,000 names, and no filter can follow a new key. [The manual](../../docs/internals/deciding.md#caps) has the figures. What they excuse is doubted, and never clean. It also makes 3 of 90,000 fresh `Histories` answer otherwise after a new key (17711831, 17713371 and 17720639, all with tiny caps). For the key, the overlap could last until the filters have expired, while new ones take both names. That was not tried.
 
 **Test of what is open.** `Firewall.Open_U7_*`.
+
+**Its class,** by a study (a model). The extra packet is doubted, for 33 s at most, and never clean. That is from reading.

@@ -1,6 +1,6 @@
 # U9: A function that may send can hold an overtaken packet for 3 s, not 400 ms, with no finding.
 
-Status: open
+Status: not a bug
 Class: CLEAN
 
 **Found by.** A model that listed what the documents and tests of 27175e74 admit. What follows is from its list, and is not our own run.
@@ -14,8 +14,6 @@ Of exact small logs that no honest history fits, 1.9% get no finding from the co
 
 **What is left.** That check failed in 2 of 30,000 fresh logs, 17723693 and 17725715, both with `may_send`, which it now passes over. Such a function's exits prove no order, since each may be its own.
 But if no second copy follows, they either overtook or were dropped, so no honest history fits. The core does not look back like that.
-
-**Test.** `Firewall.Open_U9_*`.
 
 **An attempt that failed.** A developer (a model) built that hindsight, in about 160 lines. A hop kept each tick's three newest exits while an older packet was inside, and struck out any whose name entered or left again.
 A packet that came out 400 ms after three of them waited until those were 3 s old, and was then a `drop`. The test below passed, across a save too. But:
@@ -32,3 +30,10 @@ That run also showed a silent log with no `may_send`, 31020749. Only a class's f
 **A second attempt that failed.** Another developer (a model) let such a function's exits overtake like a link's, since the limit goes by bytes. That is four lines. `Oracle`, held to the same rule, then had no silent log with `may_send` in 100,000.
 But four of the usual `Histories` (2631, 4866, 5880 and 6259) got a finding at an honest hop. In the one that we read, it was a `drop` at the function that may send. Likely its own early copies had overtaken its queue, which its permission allows. It was undone.
 Counting each copy's exit as an overtaker was tried and undone with it. It did not mend 31020749, where the held packet has a later copy too.
+
+**Why no shorter limit can be enforced.** The 400 ms begin when three later packets have come out. A function that may send can make those itself: it lets out copies of three later packets early, and the originals after the one that it holds.
+That is within its permission, and every packet then leaves in order. A function that wants to hold a packet for 3 s need only repeat the overtakers. So the limit would bind only honest functions, and both attempts accused some.
+
+The fault was the manual's, which promised 400 ms there. It now says that only the 3 s hold at a function with `may_send` alone. No code changed.
+
+**Test.** `Firewall.U9_*` has a packet on each side of 3 s.

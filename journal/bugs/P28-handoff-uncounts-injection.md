@@ -1,0 +1,19 @@
+# P28: After a handoff, an injection is an uncounted sequel in a stray, and its block reads clean.
+
+Status: fixed
+Class: CLEAN
+
+**Found by.** A study (a model), in `bench failover --flows 2000 --rate 160000 --chains 2 --servers 2 --even --runs kill,move --seconds 12 --disturb-after 8 --tamper 0.00005`. Its runs had 36 and 30 changed verdicts, and two untrue chains.
+
+**Cause.** From about 100 blocked packets a second, their names overflow the checkpoint's 32 KiB for the core.
+
+- `Core::save` then shed missing and extra packets in the same proportion. Once one is forgotten, no injection is proven new for 30 s.
+- The names that are left out go into a filter, which `Counter::look` took for a gap. That lengthened `or` lists, and moved injections into strays.
+
+**Fix.** Missing and extra packets may always have half of the core, since no filter stands in for them. A firewall's filter casts doubt only on the packets that it may have, unless something rewrites.
+
+The benchmark had two faults of its own. It counted a policy drop when the firewall blocked an altered packet, and could harm one packet twice. It now says what is untrue.
+
+
+
+**Test.** `Excuses.AMoveWithManyBlockedPacketsChangesNoLaterFinding`, and `Excuses.ABlockedPacketThatIsOnlyInAFilter*` for what the filter still doubts.
