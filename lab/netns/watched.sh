@@ -11,7 +11,6 @@ taps=("${!metrics_port[@]}")
 
 forwarded() { inside "$1" cat /sys/class/net/to-taps/statistics/tx_packets; }
 healthy() { inside taps curl -sf "10.200.1.1:${metrics_port[$1]}/healthz"; }
-unhealthy() { ! healthy "$1"; }
 pid_of() { pgrep --parent "$supervisor" --full "run $1 "; }
 signal() { for tap in "${@:2}"; do kill "-$1" "$(pid_of "$tap")"; done; }
 pings() { inside client ping -nq -c "$1" -i 0.002 -w 60 "$server" >client-ping.log; }
@@ -113,7 +112,6 @@ has_missed() { (($(metric "${metrics_port[$1]}" chainwitness_tap_unlogged_total)
 replug() {
   inside ips ip route replace default via 10.200.1.5
   inside taps ip link delete to-router2
-  await "the witness to miss the interface" unhealthy witness-3
   signal STOP witness-3
   "$here/network.sh" replug "$prefix"
   inside ips ip route replace default via 10.200.1.6

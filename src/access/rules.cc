@@ -23,6 +23,7 @@ constexpr auto kRules = std::to_array<Rule>({
     // The method, what it does, who may call it, and who serves it.
     {tap::kPull,              "read a tap's logs",     kVerifier,           kTap,    Rule::kInspected},
     {tap::kSurvey,            "survey a chain",        kGateway,            kTap},
+    {tap::kPortStates,        "ask about ports",       kGateway,            kTap},
     {verify::kExplain,        "read a round's timing", kGateway,            kVerifier},
     {raft::kDeliverMethod,    "speak Raft",            kLedger,             kLedger},
     {raft::kFindLeaderMethod, "look for a leader",     kAnyNode & ~kTap,    kLedger, Rule::kWhole, Rule::kAny},

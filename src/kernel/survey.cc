@@ -128,10 +128,12 @@ pb::TapSurvey Survey::finish(std::span<const std::string> interfaces) const {
   survey.mutable_points()->Add(sockets_.begin(), sockets_.end());
   for (const Tally& tally : tallies_) {
     pb::PointSurvey& found = *survey.add_points() = tally.found;
-    found.set_missing(std::ranges::count(interfaces, tally.point.interface) == 0);
+    found.set_missing(tally.point.set().empty() &&
+                      std::ranges::count(interfaces, tally.point.interface) == 0);
     if (found.missing()) {
       found.set_mended(with_likeliest_interface(tally.point, interfaces));
-    } else if (found.astray() > 0 && !(tally.seen.macs.empty() && tally.seen.to.empty())) {
+    } else if (found.astray() > 0 && tally.point.set().empty() &&
+               !(tally.seen.macs.empty() && tally.seen.to.empty())) {
       Point mended = tally.point;
       mended.ends = tally.seen;
       if (mended.ends != tally.point.ends) found.set_mended(format_point(mended));

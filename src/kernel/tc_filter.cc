@@ -45,6 +45,13 @@ bool TcFilter::add_clsact() const {
   return bpf_tc_hook_create(&hook) == 0 || errno == EEXIST;
 }
 
+bool TcFilter::has_clsact() const {
+  bool has = false;
+  std::ignore = Netlink(RTM_GETQDISC, NLM_F_ECHO, tcmsg{.tcm_ifindex = interface, .tcm_parent = TC_H_CLSACT})
+                    .send("ask", [&](Bytes /*qdisc*/) { has = true; });
+  return has;
+}
+
 bool TcFilter::attach(int function) const {
   const bpf_tc_hook hook = hook_of(*this);
   Options options(*this);

@@ -16,6 +16,7 @@ struct TcFilter {
 
   // True if it was there already. Otherwise an interface that is up loses what it is sending at that moment.
   bool add_clsact() const;
+  bool has_clsact() const;
 
   // Needs that qdisc. Replaces what was in this place, or sets errno.
   bool attach(int function) const;

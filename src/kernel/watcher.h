@@ -5,11 +5,13 @@
 #include "kernel/gates.h"
 #include "kernel/hooks.h"
 #include "kernel/point_map.h"
+#include "kernel/point_numbers.h"
 #include "kernel/queue_watch.h"
 #include "kernel/reader.h"
 #include "kernel/ring_memory.h"
 #include "kernel/sampler.h"
 #include "kernel/survey.h"
+#include "kernel/wanted_points.h"
 
 namespace cw::kernel {
 
@@ -20,6 +22,8 @@ struct WatcherOptions {
   Nanos retry_after = 30 * kSecond;  // If its program could not be loaded.
   bool succeeds = false;             // Another process watches the points, and goes on until take_over().
   size_t bulk_ring_bytes = 8 * ring_bytes;
+  bool adds_clsact = false;        // As in Hooks::Owner.
+  std::filesystem::path bindings;  // The file of its Bindings.
 };
 
 struct WatcherStats {
@@ -73,6 +77,7 @@ class Watcher {
   std::set<ChainId> drain_last(Sink& sink);
 
   WatcherStats stats() const;
+  pb::PortStates port_states(ChainId id) const;  // Of the chain's ports that are in its sets.
 
   // `survey` must last from the one to the other.
   void begin_survey(Survey& survey);
@@ -97,14 +102,28 @@ class Watcher {
     std::optional<PointKey> key;  // As it is in the map.
   };
 
+  struct Wanted : WantedPoint {
+    std::set<Slice> slices;
+  };
+
   struct WatchedSide {
     std::string name;  // The chain's.
     uint32_t vni = 0;
+    std::optional<uint32_t> version;
     bool removed = false;
     Result<uint32_t> slot;
     tap::Lapse one_missed;
-    std::vector<Spot> spots;           // None unless it has a slot.
-    std::map<Spot, uint16_t> numbers;  // They last, since the ring may hold records of earlier settings.
+    std::vector<Wanted> wanted;  // None unless it has a slot.
+    std::vector<pb::Port> ports;
+    bool lacks_ports = false;  // It has a set, and may not know all that are in it.
+    std::set<Spot> spots;      // Of those points that have an interface.
+    PointNumbers<Spot> numbers;
+  };
+
+  // Sides that have just got a hook, whose interface may have passed frames already.
+  struct Births {
+    std::set<std::pair<Hooks::Hook, SideId>> sides;
+    std::set<Hooks::Hook> new_hooks;
   };
 
   struct Loaded {
@@ -122,22 +141,30 @@ class Watcher {
   Watcher(WatcherOptions options, io::Descriptor events);
 
   Status load();
+  void load_if_due();
   Result<uint32_t> open_slot();
-  void set_side(SideId id, const pb::Chain& settings, std::span<const Point> points, Permissions allowed);
+  void set_side(SideId id, const pb::Chain& settings, std::span<const WantedPoint> points, bool has_sets,
+                Permissions allowed);
   void remove_side(SideId id);
-  void claim(const Spot& spot, SideId id);
+  std::optional<Spot> spot_of(const WatchedSide& side, const Wanted& wanted) const;
+  void lay_side(SideId id, Nanos since, Births& births);
+  void tell_births(const Births& births, Nanos since);
   void give_up(const Spot& spot, SideId id);
   std::vector<Spot> spots_on(const Hooks::Hook& hook) const;
-  std::map<SideId, Hooks::Hook> holders_at(int interface, Point::Direction direction) const;
+  std::map<SideId, Spot> holders_at(int interface, Point::Direction direction) const;
   void leave_hook(int interface, Point::Direction direction) const;
   std::vector<Spot> overlapping(const Spot& spot) const;
   void settle_around(const Spot& spot, Nanos since);
   void settle(const Spot& spot, Nanos since);
   Result<SideId> choose_holder(const Spot& spot) const;
   void erase_key(const PointKey& key, const Slice& slice);
+  static std::string describe(const Spot& spot);
+  Status check(SideId id, const Wanted& wanted) const;
   Status check(SideId id) const;
   void note_unwatched(SideId id, Nanos since, const Error& why);
   void hear_changes(Nanos reordered_since);
+  void rebind(const LinkNews& news, Nanos since);
+  void note_departure(SideId id, int interface, const LinkNews& news, Nanos since);
   void resettle(const std::vector<Hooks::Hook>& off, Nanos since);
   std::set<ChainId> whole_chains() const;
   void hear_audit(const Auditor::News& news, Sink& sink);
@@ -147,6 +174,7 @@ class Watcher {
   io::Descriptor events_;
   std::optional<Loaded> loaded_;
   QueueWatch queues_;
+  Bindings bindings_{options_.bindings};
   Status last_load_;
   Nanos next_load_ = kLongAgo;
   std::map<ChainId, pb::Chain> awaiting_load_;
@@ -154,6 +182,7 @@ class Watcher {
   std::map<Spot, Claims> claims_;
   std::map<SideId, Nanos> unwatched_;                   // Since when that is still to be told.
   std::map<SideId, std::pair<Nanos, Error>> bypassed_;  // Until when that is trouble.
+  std::vector<tap::Lapse> untold_;
   Nanos audited_through_ = kForever;
   Nanos heard_at_ = kLongAgo;  // It knows of all changes to interfaces before this.
 };

@@ -45,11 +45,17 @@ inline constexpr std::array<NodeKey<uint32_t>, 2> kCountKeys{{
      "What a verifier shares between tenants (half of the machine's)"},
 }};
 
+// It spares an install step, and is off since it drops packets: journal/bugs/F80-first-attach-drops.md.
+inline constexpr NodeKey<bool> kClsactKey{
+    "add_clsact", &NodeSettings::add_clsact,
+    "Before Linux 6.6: a tap adds clsact to a running interface, though that may drop packets (false)"};
+
 template <typename Visitor>
 void for_each_node_key(const Visitor& visit) {
   for (const auto& key : kTextKeys) visit(key);
   for (const auto& key : kPortKeys) visit(key);
   for (const auto& key : kCountKeys) visit(key);
+  visit(kClsactKey);
 }
 
 // Visits the keys in which `node` differs from the defaults for its role, host and port.

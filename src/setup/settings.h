@@ -37,6 +37,7 @@ struct NodeSettings {
   std::string return_listen;  // The address on a witness's link to its functions. Default: `listen`.
   uint32_t capacity_pps = 0;  // What a verifier may be given.
   uint32_t memory_mib = 0;    // What a verifier shares between tenants. Default: half of the machine's.
+  bool add_clsact = false;    // Before Linux 6.6 a tap may add that qdisc to a running interface.
 
   // Gateways only: PEM files to show to clients in place of the node's own certificate.
   std::string api_certificate;

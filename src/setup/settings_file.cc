@@ -78,6 +78,7 @@ void read_nodes(io::TomlReader& table, int first_port, const fs::path& folder,
         make_node(count ? fmt::format("{}-{}", name, index + 1) : name, role, host, port + shift);
     for (const auto& key : kTextKeys) node.*key.field = table.text(key.name).value_or(node.*key.field);
     for (const auto& key : kCountKeys) node.*key.field = table.integer(key.name, 1, UINT32_MAX).value_or(0);
+    node.add_clsact = table.flag(kClsactKey.name).value_or(false);
     for (const auto& key : kPortKeys) {
       if (const auto given = table.integer(key.name, 1, kMaxPort - shift)) node.*key.field = *given + shift;
     }

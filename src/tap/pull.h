@@ -16,7 +16,8 @@ namespace cw::tap {
 
 inline constexpr Method kPull = 1;
 
-inline constexpr Method kSurvey = 7;  // SurveyRequest -> TapSurvey, once that time is over.
+inline constexpr Method kPortStates = 8;  // PortStates -> PortStates
+inline constexpr Method kSurvey = 7;      // SurveyRequest -> TapSurvey, once that time is over.
 inline constexpr Nanos kLongestSurvey = 20 * kSecond;
 
 struct LogKey {

@@ -23,6 +23,7 @@ struct TapServerOptions {
   size_t ring_bytes = kernel::WatcherOptions().ring_bytes;
   Nanos tick = 0;                // How long packets gather on a busy tap. 0 suits it to the load.
   std::filesystem::path folder;  // Where it meets the node's last process, and its next. May be empty.
+  bool adds_clsact = false;      // As in kernel::Hooks::Owner.
 };
 
 struct TapServerStats {

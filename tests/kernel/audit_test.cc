@@ -80,6 +80,26 @@ TEST_F(AuditTest, AFrameThatAnEarlierFilterAcceptsIsNoticed) {
   });
 }
 
+TEST_F(AuditTest, U6_AFrameIsNoticedThatGetsPastAsSoonAsTheProgramIsThere) {
+  watcher->set_chain(chain(1));
+  const int on = 1;
+  ASSERT_EQ(setsockopt(raw.get(), SOL_PACKET, PACKET_QDISC_BYPASS, &on, sizeof on), 0);
+  send(numbered_frame(1));
+  const Nanos done = io::monotonic_now();
+  await_audit();
+  EXPECT_TRUE(unwatched(1, Side::kIn, done, done + 1));
+}
+
+TEST_F(AuditTest, U6_ATapGoesAheadOfAFilterWhereItCan) {
+  if (!has_tcx()) GTEST_SKIP() << "it needs Linux 6.6";
+  add_first_filter("b", Point::Direction::kRx,
+                   {{BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, TC_ACT_OK}, {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}});
+  watcher->set_chain(chain(1));
+  send(numbered_frame(1));
+  await_audit();
+  EXPECT_EQ(sink.story, "io");
+}
+
 TEST_F(AuditTest, LinuxSaysWhatStandsBeforeAFilter) {
   add_clsact();
   watch();

@@ -122,7 +122,8 @@ class GatesTest : public InOwnNetwork, public testing::WithParamInterface<const 
 
   static std::unique_ptr<Watcher> tagger(const std::string& node,
                                          const std::map<ChainId, timing::Schedule>& chains) {
-    std::unique_ptr<Watcher> made = std::move(*Watcher::open({tap::Role::kTagger, node, 1 << 24}));
+    std::unique_ptr<Watcher> made = std::move(*Watcher::open(
+        {.role = tap::Role::kTagger, .node = node, .ring_bytes = 1 << 24, .adds_clsact = true}));
     for (const auto& [id, schedule] : chains) {
       made->set_chain(chain_at(node, id));
       if (made->gates() != nullptr) made->gates()->set_schedule(id, schedule);

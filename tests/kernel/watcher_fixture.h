@@ -63,8 +63,8 @@ class WatcherTest : public InOwnNetwork {
 
   void start(size_t ring_bytes = 1 << 22, Nanos retry_after = 3600 * kSecond) {
     watcher.reset();
-    watcher =
-        std::move(*Watcher::open({tap::Role::kWitness, "w", ring_bytes, retry_after, false, ring_bytes}));
+    watcher = std::move(*Watcher::open(
+        {tap::Role::kWitness, "w", ring_bytes, retry_after, false, ring_bytes, /*adds_clsact=*/true}));
   }
 
   // Its VNI is its id.

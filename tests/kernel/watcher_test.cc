@@ -275,7 +275,8 @@ TEST_F(WatcherTest, Open_N642_AFloodCostsABulkyChainNoRecords) {
 TEST_F(WatcherTest, Open_U36_TheStartOfBulkTrafficCostsNoRecords) {
   constexpr size_t kSmall = 1 << 20;
   watcher.reset();
-  watcher = std::move(*Watcher::open({tap::Role::kWitness, "w", kSmall}));
+  watcher = std::move(
+      *Watcher::open({.role = tap::Role::kWitness, .node = "w", .ring_bytes = kSmall, .adds_clsact = true}));
   watcher->set_chain(chain(1, {"a:tx"}, {}));
   for (size_t sent = 0; sent < 2 * kSmall; sent += 1000) send(numbered_frame(1, 1000));
   drain();
@@ -352,11 +353,10 @@ TEST_F(WatcherTest, IsBlindWhileAnInterfaceIsMissing) {
 
 TEST_F(WatcherTest, IsBlindForAsLongAsItsProgramWasOff) {
   add_clsact();
-  watcher->set_chain(chain(1));
+  watcher->set_chain(chain(1, {"a:tx reserved"}));
   for (const char* change :
        {"tc filter delete dev a egress", "tc chain delete dev a egress chain 0",
         "tc qdisc delete dev a clsact",
-        "ip link delete dev a && ip link add name a type veth peer name b && ip link set dev a up",
         "ip link set dev a down && ip link set dev a name c && ip link add name a type veth"}) {
     drain();
     const Nanos before = io::monotonic_now();
@@ -452,8 +452,8 @@ TEST_F(WatcherTest, SeesWhatComesFromADeviceThatItRedirectsToButIsNoShaper) {
 }
 
 // Linux stops an interface for a moment to give it the clsact qdisc.
-// It is open only before Linux 6.6.
-TEST_F(WatcherTest, Open_F80_TheFirstAttachmentLosesNoPacket) {
+TEST_F(WatcherTest, F80_TheFirstAttachmentLosesNoPacket) {
+  watcher = std::move(*Watcher::open({tap::Role::kWitness, "w", 1 << 22}));
   bool lost = false;
   for (ChainId id = 1; id < 100 && !lost; ++id) {
     const std::string name = fmt::format("c{}", id);
@@ -476,11 +476,23 @@ TEST_F(WatcherTest, Open_F80_TheFirstAttachmentLosesNoPacket) {
     }
     lost = count_sent() < offered;
   }
-  if (has_tcx()) {
-    EXPECT_FALSE(lost);
-  } else {
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lost), "");
-  }
+  EXPECT_FALSE(lost);
+}
+
+TEST_F(WatcherTest, F80_WithoutTcxItSaysWhichCommandARunningInterfaceNeeds) {
+  if (has_tcx()) GTEST_SKIP() << "it needs a kernel before 6.6";
+  watcher = std::move(*Watcher::open({tap::Role::kWitness, "w", 1 << 22}));
+  OwnNetwork::run("ip link add name c type veth peer name d");
+  watcher->set_chain(chain(1, {"a:tx"}, {"c:rx"}));
+  const Nanos start = io::monotonic_now();
+  drain();
+  EXPECT_TRUE(unwatched(1, Side::kIn, start, watcher->through()));
+  EXPECT_THAT(watcher->stats().trouble, HasSubstr("`tc qdisc add dev a clsact`"));
+  EXPECT_EQ(watcher->stats().unwatched, 1);  // It has given `c` one, which is down.
+  OwnNetwork::run("tc qdisc add dev a clsact");
+  drain();
+  EXPECT_EQ(watcher->stats().trouble, "");
+  expect_programs(1);
 }
 
 TEST_F(WatcherTest, TwoChainsAtOnePointAreBlindUntilOneIsRemoved) {

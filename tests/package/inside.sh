@@ -54,6 +54,7 @@ crash_often() {
 expect_kernel_taps() {
   ip link add name near up type veth peer name far
   ip link set far up
+  for device in near far; do tc qdisc add dev $device clsact; done
   ip address add 192.0.2.1/24 dev near
   ip neighbour add 192.0.2.2 lladdr 02:00:00:00:00:02 dev near
   eventually chainwitness chain add watched --tenant default --vni 200 --max-delay 20ms \
@@ -77,6 +78,7 @@ expect_no_harm() {
   ip link add name src gso_max_segs 1 up type veth peer name in
   ip link add name dst up type veth peer name out
   for port in in out; do ip link set dev $port master switch up; done
+  for device in "${1%:*}" out; do tc qdisc add dev "$device" clsact; done
   udevadm settle
   ip address add 198.51.100.1/24 dev src
   ip neighbour add 198.51.100.2 lladdr 02:00:00:00:00:02 dev src

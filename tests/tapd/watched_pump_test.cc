@@ -42,8 +42,8 @@ class WatchedPumpTest : public kernel::InOwnNetwork {
     ASSERT_TRUE(sockets.back().tell_origins());
     pump = std::make_unique<TapPump>(
         tap::TapOptions{tap::Role::kWitness, "tap", succeeds ? 2U : 1U}, std::move(sockets), nullptr,
-        std::move(
-            *kernel::Watcher::open({.role = tap::Role::kWitness, .node = "tap", .succeeds = succeeds})));
+        std::move(*kernel::Watcher::open(
+            {.role = tap::Role::kWitness, .node = "tap", .succeeds = succeeds, .adds_clsact = true})));
   }
 
   // Leaves a new pump with the chain set, which has yet to take over.

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "base/point.h"
+#include "os/udp.h"
+
+// The interfaces of this thread's network namespace, and the news of their changes.
+namespace cw::kernel {
+
+struct Link {
+  int index = 0;
+  std::string name;  // The primary one.
+  bool is_ethernet = false;
+  bool is_up = false;
+  bool is_running = false;  // It is up, and has a carrier.
+  MacAddress address{};
+
+  // What it shows of the guest behind it: a veth's peer's address, or a tap device's own. Nothing for a card,
+  // a bridge or a tunnel, which lead to no one guest.
+  std::optional<MacAddress> guest;
+};
+
+// kNotFound only if Linux says that there is none. A name may be an alternative one.
+Result<Link> find_link(int index);
+Result<Link> find_link(const std::string& name);
+inline bool is_missing(const Result<Link>& link) { return !link && link.error().code == Code::kNotFound; }
+
+std::string name_of_link(int index);  // For a message.
+
+// What may have changed.
+struct LinkNews {
+  std::set<int> interfaces;
+  std::set<int> refiltered;  // Those of them whose qdiscs or filters have,
+  std::set<int> deleted;     // and those that have left the namespace.
+  std::map<std::string, std::set<int>>
+      names;                   // Each that was told of, with the interfaces that were up under it.
+  bool anything = false;       // Something has changed that is no one interface's,
+  bool is_incomplete = false;  // or some news was lost.
+
+  bool concerns(int interface) const { return anything || interfaces.contains(interface); }
+};
+
+Result<io::Descriptor> listen_to_links();  // It can be read once there is news.
+LinkNews read_link_news(int socket);
+
+}  // namespace cw::kernel

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "kernel/bindings.h"
+
+namespace cw::kernel {
+
+// One of a tap's points, or one port's share of a set's.
+struct WantedPoint {
+  Point point;  // As the settings have it, but with a port's addresses in place of `mac own`.
+  Bindings::Key key;
+  int port = -1;  // Its place in the chain's `ports`.
+};
+
+// The cluster has checked the ports.
+std::vector<WantedPoint> wanted_points(const pb::Chain& chain, std::span<const Point> points);
+
+// The Ethernet addresses that any of the chain's plain points give, by the names of their interfaces.
+std::map<std::string, std::set<MacAddress>> listed_guests(const pb::Chain& chain);
+
+}  // namespace cw::kernel
