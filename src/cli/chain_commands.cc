@@ -2,7 +2,7 @@
 
 #include "base/permissions.h"
 #include "base/text.h"
-#include "cli/operator_client.h"
+#include "cli/chain_choice.h"
 #include "cli/operator_commands.h"
 #include "cli/spec_file.h"
 #include "control/chain_settings.h"
@@ -12,31 +12,6 @@
 
 namespace cw::cli {
 namespace {
-
-struct ChainChoice {
-  std::string name;
-  Text tenant;
-
-  std::string path(std::string_view rest = "") const {
-    return for_tenant(fmt::format("chains/{}{}", http::escape(name), rest), tenant);
-  }
-};
-
-std::shared_ptr<ChainChoice> add_choice(CLI::App& command) {
-  const auto choice = std::make_shared<ChainChoice>();
-  command.add_option("CHAIN", choice->name, "The chain's name")->required();
-  choice->tenant = add_tenant_option(command, "Its tenant, if several have a chain of that name");
-  return choice;
-}
-
-// An option that may be given many times. Each adds to `list`, which must outlive the command.
-CLI::Option* add_list_option(CLI::App& command, const std::string& name,
-                             google::protobuf::RepeatedPtrField<std::string>* list, const std::string& help) {
-  const auto add = [list](const std::vector<std::string>& all) { list->Add(all.begin(), all.end()); };
-  return command.add_option_function<std::vector<std::string>>(name, add, help)
-      ->allow_extra_args(false)
-      ->check(utf8());
-}
 
 struct NewChain {
   pb::ChainSpec spec;
@@ -220,7 +195,7 @@ std::vector<std::string> row_for(const pb::ChainInfo& chain) {
   return {spec.tenant(),
           spec.name(),
           std::to_string(spec.vni()),
-          std::to_string(chain.version()),
+          chain.full_version(),
           owner,
           std::to_string(chain.group()),
           fmt::format("{}", fmt::join(path, " > "))};
@@ -344,8 +319,15 @@ void add_chain_commands(CLI::App& app) {
   apply.add_option("FILE", *path, "A TOML file of [[tenant]] and [[chain]] tables")->required();
   const CLI::Option* dry_run =
       apply.add_flag("--dry-run")->description("Print the difference, and change nothing");
-  on_operator_run(apply, [path, dry_run, wait = add_wait(apply)](OperatorClient& client) {
-    return apply_file(client, *path, {.wait = bool(*wait), .dry_run = bool(*dry_run)});
+  const Text version =
+      add_text(apply, "--if-version",
+               "Refuse unless the file's one chain has this version in `chain list`, or with 0 is new");
+  apply.get_option("--if-version")->check([](const std::string& text) {
+    return text.empty() ? "it is empty" : "";
+  });
+  on_operator_run(apply, [path, dry_run, version, wait = add_wait(apply)](OperatorClient& client) {
+    return apply_file(client, *path,
+                      {.wait = bool(*wait), .dry_run = bool(*dry_run), .if_version = *version});
   });
 
   add_check(*chain.add_subcommand("check", "Watch a chain's traffic, and name the mistakes in its settings"));

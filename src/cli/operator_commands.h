@@ -5,6 +5,7 @@
 namespace cw::cli {
 
 void add_chain_commands(CLI::App& app);
+void add_port_commands(CLI::App& app);
 void add_tenant_commands(CLI::App& app);  // Also rotate-operator-token.
 void add_push_commands(CLI::App& app);
 void add_key_commands(CLI::App& app);  // Also audit.
@@ -16,6 +17,7 @@ void add_recovery_commands(CLI::App& app);  // backup, restore and write-off.
 inline void add_operator_commands(CLI::App& app) {
   add_status(app);
   add_chain_commands(app);
+  add_port_commands(app);
   add_tenant_commands(app);
   add_cluster_commands(app);
   add_recovery_commands(app);

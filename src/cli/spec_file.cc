@@ -100,6 +100,8 @@ class HeldSignals {
 Result<int> apply_file(OperatorClient& client, const std::string& path, ApplyOptions options) {
   const auto specs = read_spec_file(path);
   if (!specs) return specs.error();
+  if (!options.if_version.empty() && specs->chains_size() != 1)
+    return fail(Code::kInvalid, "--if-version takes a file with exactly one chain");
 
   pb::ChangeAnswer total;
   std::set<std::string> waiting_for;
@@ -111,6 +113,7 @@ Result<int> apply_file(OperatorClient& client, const std::string& path, ApplyOpt
     if (signals && signals->any_waits()) break;
     batch.set_wait(options.wait);
     batch.set_dry_run(options.dry_run);
+    if (!batch.chains().empty()) batch.set_if_version(options.if_version);
     repeat_tenants(new_tenants, batch);
     answer = client.ask<pb::ChangeAnswer>("POST", "apply", &batch);
     for (auto waited = kClosingStep; waited <= kClosingPatience && awaits_closing(answer);

@@ -11,6 +11,7 @@ namespace cw::cli {
 struct ApplyOptions {
   bool wait = false;  // These are as in ApplySpecs.
   bool dry_run = false;
+  std::string if_version;
 };
 
 Result<int> apply_file(OperatorClient& client, const std::string& path, ApplyOptions options);

@@ -8,6 +8,7 @@
 #include "control/change_times.h"
 #include "control/heartbeat_relay.h"
 #include "control/path.h"
+#include "control/ports.h"
 #include "control/protocol.h"
 
 namespace cw::control {
@@ -28,7 +29,10 @@ void Agent::start(const std::string& cache, uint64_t incarnation) {
   if (!cache.empty()) {
     auto saved = parse_message<pb::SyncUpdate>(cache);
     if (saved && saved->format() == kFormat) {
-      for (pb::ChainRecord& record : *saved->mutable_chains()) record.mutable_chain()->set_remembered(true);
+      for (pb::ChainRecord& record : *saved->mutable_chains()) {
+        record.mutable_chain()->set_remembered(true);
+        record.mutable_chain()->set_ports_unconfirmed(has_sets(record.chain()));
+      }
       // An earlier release's cache has no mark, and its records may lack fields, so they are all fetched
       // again.
       if (!saved->has_mark()) saved->clear_revision();
@@ -50,7 +54,11 @@ pb::SyncRequest Agent::request() const {
   *request.mutable_node() = self_;
   request.set_revision(directory_.revision());
   request.set_first(!answered_);
-  if (synced_at_ == kLongAgo) request.set_life(life_);
+  if (synced_at_ == kLongAgo) {
+    request.set_life(life_);
+    request.set_at_once(std::ranges::any_of(
+        directory_.chains(), [](const auto& each) { return each.second.chain().ports_unconfirmed(); }));
+  }
   request.mutable_report()->set_version(std::string(version()));
   *request.mutable_mark() = mark_;
   changeover_.add_to(request);
@@ -69,6 +77,7 @@ void Agent::on_update(pb::SyncUpdate update, Nanos asked_at) {
   answered_ = true;
   const bool is_named = cluster_.empty() && !update.cluster().empty();
   if (is_named) cluster_ = update.cluster();
+  if (!update.more() && synced_at_ == kLongAgo) confirm_ports(update);
   if (!update.more()) synced_at_ = asked_at;
   const bool trust_changed = learn_trust(update);
   directory_.renew_trust(syncs_with_leader(self_.role()) ? asked_at : asked_at - kLongestLag - 2 * kSecond);
@@ -77,6 +86,18 @@ void Agent::on_update(pb::SyncUpdate update, Nanos asked_at) {
   // Only a tap's cache holds chains, so only their news is worth a write.
   const bool chains_changed = is_tap(self_.role()) && update.has_keep();
   if (hooks_.save && (is_named || chains_changed || trust_changed || !update.groups().empty())) save(before);
+}
+
+// No version shows a verifier that a tap with an old disk lacks some ports, so the tap must say so itself.
+// What the cluster's first whole answer leaves out is current.
+void Agent::confirm_ports(pb::SyncUpdate& update) const {
+  std::set<ChainId> told;
+  for (const pb::ChainRecord& record : update.chains()) told.insert(record.chain().id());
+  for (const auto& [id, record] : directory_.chains()) {
+    const bool stays = !update.has_keep() || std::ranges::count(update.keep().ids(), id) > 0;
+    if (!record.chain().ports_unconfirmed() || told.contains(id) || !stays) continue;
+    (*update.add_chains() = record).mutable_chain()->clear_ports_unconfirmed();
+  }
 }
 
 void Agent::hear_of_trust(const pb::SyncUpdate& update, Nanos as_of) {
@@ -126,6 +147,9 @@ bool Agent::is_news(const pb::ChainRecord& record) const {
   if (held == nullptr || held->inherited()) return true;
   return held->chain().version() != record.chain().version() ||
          held->chain().instances_version() != record.chain().instances_version() ||
+         held->chain().ports_unconfirmed() != record.chain().ports_unconfirmed() ||
+         !std::ranges::equal(held->chain().ports(), record.chain().ports(), {}, &pb::Port::SerializeAsString,
+                             &pb::Port::SerializeAsString) ||
          held->chain().removed() != record.chain().removed() ||
          held->chain().shut() != record.chain().shut() ||
          held->chain().evicted() != record.chain().evicted() ||

@@ -67,6 +67,7 @@ class Agent {
   void on_update(pb::SyncUpdate update, Nanos asked_at);
   void learn(const pb::SyncUpdate& update);
   bool learn_trust(const pb::SyncUpdate& update);
+  void confirm_ports(pb::SyncUpdate& update) const;
   bool is_news(const pb::ChainRecord& record) const;
   void save(uint64_t revision_before);
   std::string cache() const;

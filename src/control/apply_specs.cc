@@ -3,6 +3,7 @@
 #include "control/edit.h"
 #include "control/groups.h"
 #include "control/limits.h"
+#include "control/ports.h"
 #include "control/protocol.h"
 #include "control/spec_rules.h"
 #include "control/token.h"
@@ -193,6 +194,16 @@ bool needs_room(const pb::ChainRecord& old, const pb::Chain& chain) {
          !(after.size() < before.size() && std::ranges::includes(before, after));
 }
 
+void go_live(Edit edit, const pb::ChainRecord& staged, pb::Chain chain) {
+  const ChainId id = edit.state.next_chain_id();
+  end_trial(edit, staged);
+  save_chain(edit, nullptr, std::move(chain));
+  if (staged.ports().empty()) return;
+  pb::ChainRecord live = *edit.state.chain(id);
+  *live.mutable_ports() = staged.ports();
+  edit.state.put(std::move(live));
+}
+
 }  // namespace
 
 Status apply_specs(Edit edit, const pb::ApplySpecs& specs) {
@@ -200,7 +211,7 @@ Status apply_specs(Edit edit, const pb::ApplySpecs& specs) {
   for (const pb::NodeSpec& node : specs.nodes()) {
     if (Status own = check_enrolment(edit, node); !own) return own;
   }
-  for (const auto admit : {admit_nodes, admit_tenants, admit_names}) {
+  for (const auto admit : {check_version, admit_nodes, admit_tenants, admit_names}) {
     if (Status admitted = admit(edit.state, specs); !admitted) return admitted;
   }
 
@@ -218,6 +229,7 @@ Status apply_specs(Edit edit, const pb::ApplySpecs& specs) {
   for (const pb::ChainSpec& spec : specs.chains()) {
     auto chain = resolve(spec, find_node);
     if (!chain) return chain.error();
+    if (Status admitted = admit_sets(edit, *chain); !admitted) return about_chain(spec, admitted.error());
     chains.push_back(std::move(*chain));
   }
   if (edit.is_under(kEditionOfFixedPaths)) {
@@ -242,9 +254,8 @@ Status apply_specs(Edit edit, const pb::ApplySpecs& specs) {
   for (pb::Chain& chain : chains) {
     end_orphan(edit.state, chain.vni());
     const pb::ChainRecord* old = edit.state.chain(chain.tenant(), chain.name());
-    if (old != nullptr && old->chain().staged() && !chain.staged())
-      end_trial(edit, *std::exchange(old, nullptr));
-    save_chain(edit, old, std::move(chain));
+    const bool goes_live = old != nullptr && old->chain().staged() && !chain.staged();
+    goes_live ? go_live(edit, *old, std::move(chain)) : save_chain(edit, old, std::move(chain));
   }
   return {};
 }

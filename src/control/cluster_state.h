@@ -141,6 +141,9 @@ class ClusterState {
   // The next revision follows this one, and every node is sent its work again.
   void leap_to(uint64_t revision);
 
+  // Has the node told at once of a record that was just put, though its settings are as before.
+  void wake(const std::string& node) { touched_.insert(node); }
+
   // The nodes whose Work has changed since the last call.
   std::set<std::string> take_touched() { return std::exchange(touched_, {}); }
 

@@ -8,6 +8,7 @@
 #include "control/earlier.h"
 #include "control/edit.h"
 #include "control/keys.h"
+#include "control/ports.h"
 #include "control/protocol.h"
 #include "control/pushing.h"
 #include "control/rollback.h"
@@ -325,6 +326,8 @@ Status dispatch(Edit edit) {
       return change_key(edit, command.key());
     case Command::kSignIn:
       return change_sign_in(edit, command.sign_in());
+    case Command::kPort:
+      return change_port(edit, command.port());
     case Command::kPushed:
       return note_pushed(edit.state, command.pushed());
     case Command::kAcknowledge:
@@ -368,7 +371,8 @@ pb::ControlResult execute(ClusterState& state, const pb::ControlCommand& command
     result.set_error(done.error().message);
   } else {
     await_withdrawal({state, command, result});
-    if (command.has_author() && !command.apply().dry_run()) add_to_trails(state, command);
+    if (command.has_author() && !command.apply().dry_run() && !command.has_port())
+      add_to_trails(state, command);
   }
   result.set_revision(state.revision());
   if (result.has_audience()) result.mutable_audience()->set_revision(state.revision());

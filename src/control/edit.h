@@ -45,6 +45,7 @@ Status admit_addresses(const ClusterState& state, const pb::NodeSpec& node);
 Status apply_specs(Edit edit, const pb::ApplySpecs& specs);
 
 // chain_edits.cc
+Result<const pb::ChainRecord*> find_live_chain(const ClusterState& state, const pb::ChainName& name);
 // Whether its taps run just these settings. After a restore they may run later ones than the record has.
 bool is_unchanged(const ClusterState& state, const pb::ChainRecord& old, const pb::Chain& chain);
 // Saves `chain` as a new chain, or as the next version of `old` unless nothing differs.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/ports.h"
 #include "control/protocol.h"
 #include "control/rollback.h"
 
@@ -57,6 +58,7 @@ void add_page(const ClusterState& state, const Changes& changes, uint64_t since,
     }
     pb::ChainRecord& record = *update.add_chains() =
         view_for(*state.chain(next->second), node, chains_at_restart);
+    show_ports_to(state, node, record);
     if (is_tap(node.role()))
       record.set_vni_seal(vni_seal(state, record.chain().vni(), record.chain().tenant()));
     bytes += std::max(record.ByteSizeLong(), kLeastRecordBytes);

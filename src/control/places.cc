@@ -10,7 +10,9 @@ void for_each_point(const pb::Chain& chain, const auto& visit) {
   for (const pb::Tap* tap : taps_of(chain)) {
     for (const auto* texts : {&tap->points(), &tap->return_points()}) {
       for (const std::string& text : *texts) {
-        if (const Result<Point> point = parse_point(text)) visit(tap->node(), *point);
+        // A set's interfaces are told apart by their guests: ports.h.
+        if (const Result<Point> point = parse_point(text); point && point->set().empty())
+          visit(tap->node(), *point);
       }
     }
   }

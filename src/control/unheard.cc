@@ -75,6 +75,9 @@ NodeNames unheard(const ClusterState& state, const Roster& roster, const pb::Aud
     if (const pb::ChainRecord* record = state.chain(id))
       add_taps_behind(state, roster, *record, audience.watched(), names);
   }
+  for (const std::string& tap : audience.taps()) {
+    if (state.node(tap) != nullptr && !roster.has_saved(tap, audience.revision())) names.insert(tap);
+  }
   for (const auto& [id, group] : state.groups()) {
     if (id != kControlGroup && saved_orders(group, roster) < audience.groups())
       names.insert(fmt::format("group {}", id));

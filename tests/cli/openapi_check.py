@@ -106,11 +106,17 @@ class OpenApi(unittest.TestCase):
     def change_chains(self) -> None:
         spec = self.call("get", OPERATOR + "/chains", tenant=TENANT)["chains"][0]["spec"]
         function = spec["functions"][0] | {"enters": ["spare1:tx"], "leaves": ["spare1:rx"]}
-        spec.update(tenant="new", name="spare", vni=4242, functions=[], tagger_at=["spare0:rx"], exit_at=["spare0:tx"])
-        self.call("post", OPERATOR + "/apply", {"tenants": [{"name": "new"}], "chains": [spec]})
+        spec.update(tenant="new", name="spare", vni=4242, functions=[], tagger_at=["ports/a:rx"], exit_at=["spare0:tx"])
+        self.call("post", OPERATOR + "/apply", {"tenants": [{"name": "new"}], "chains": [spec], "if_version": "0"})
         chain = OPERATOR + "/chains/{chain}"
         self.call("post", chain + "/functions", function, chain="spare")
         self.call("delete", chain + "/functions/{function}", chain="spare", function=function["name"])
+        server = self.call("get", OPERATOR + "/nodes/{node}", node=spec["tagger"])["nodes"][0]["record"]["spec"]["host"]
+        port, row = chain + "/ports/{port}/{server}", {"chain": "spare", "port": "guest", "server": server}
+        self.call("put", port, {"interface": "spare2", "macs": ["02:00:00:00:00:01"]}, **row)
+        self.assertNotEqual(self.call("get", port, wait="10ms", **row)["state"], "watched")
+        self.assertTrue(self.call("get", chain + "/ports", chain="spare")["ports"])
+        self.call("delete", port, **row)
         self.call("delete", chain, chain="spare")
         self.call("post", OPERATOR + "/remove", {"chains": [{"tenant": "new", "name": "spare"}]})
         self.call("get", chain + "/check", chain="calls", **{"for": "1s"})

@@ -2,11 +2,13 @@
 
 #include <charconv>
 
+#include "base/text.h"
 #include "control/audit.h"
 #include "control/protocol.h"
 #include "control/rollback.h"
 #include "control/token.h"
 #include "gateway/operator/listings.h"
+#include "gateway/operator/port_poll.h"
 #include "gateway/operator/proto_json.h"
 #include "gateway/tenant/answers.h"
 #include "gateway/tenant/params.h"
@@ -22,6 +24,7 @@ using http::Request;
 constexpr Nanos kStaleAfter = 5 * kSecond;  // Beyond this the operator's token may have been rotated unseen.
 constexpr Nanos kCatchUpLimit = 2 * kSecond;
 constexpr Nanos kHearingLimit = 6 * kSecond;  // Enough for a tap to give up on a replica that hangs.
+constexpr Nanos kLongestPortWait = 60 * kSecond;
 constexpr Nanos kHearingStep = 10 * kMillisecond;
 
 std::string route(std::string_view path) { return fmt::format("/v1/operator/{}", path); }
@@ -53,7 +56,8 @@ std::string query(const Request& request, std::string_view name) {
 Status check_request(const Request& request) {
   for (const auto& [name, value] : request.query) {
     if (name == "tenant" && value.empty()) return fail(Code::kInvalid, "the tenant's name is empty");
-    if (name == "tenant" || name == "before" || name == "after" || name == "removed" || name == "unseen")
+    if (name == "tenant" || name == "before" || name == "after" || name == "removed" || name == "unseen" ||
+        (name == "wait" && request.method == "GET" && request.params.contains("port")))
       continue;
     return fail(Code::kInvalid, "there is no parameter '{}'", name);
   }
@@ -72,6 +76,14 @@ pb::ChainName chain_name(const Request& request) {
   name.set_tenant(query(request, "tenant"));
   name.set_name(request.params.at("chain"));
   return name;
+}
+
+pb::PortChange& port_change(const Request& request, pb::ControlCommand& command) {
+  pb::PortChange& change = *command.mutable_port();
+  *change.mutable_chain() = chain_name(request);
+  change.mutable_port()->set_id(request.params.at("port"));
+  change.mutable_port()->set_server(request.params.at("server"));
+  return change;
 }
 
 Result<ChainId> after_of(const Request& request) {
@@ -104,6 +116,7 @@ OperatorApi::OperatorApi(Runtime& runtime, const control::Agent& agent)
 
 void OperatorApi::add_routes(http::Router& router) {
   add_chain_routes(router);
+  add_port_routes(router);
   add_tenant_routes(router);
   add_cluster_routes(router);
 }
@@ -221,6 +234,59 @@ void OperatorApi::add_chain_routes(http::Router& router) {
                removal.set_function(request.params.at("function"));
                return Status();
              }));
+}
+
+void OperatorApi::add_port_routes(http::Router& router) {
+  const std::string one = route("chains/{chain}/ports/{port}/{server}");
+  router.add("PUT", one, orchestrating([](const Request& request, Change& change) -> Status {
+               pb::Port& port = *change.command.mutable_port()->mutable_port();
+               if (Status parsed = from_json(request.body, port); !parsed) return parsed;
+               for (const auto& [given, name] : {std::pair(port.id(), "port"), {port.server(), "server"}}) {
+                 if (!given.empty() && given != request.params.at(name))
+                   return fail(Code::kInvalid, "the body names another {} than the path", name);
+               }
+               port_change(request, change.command);
+               return {};
+             }));
+  router.add("DELETE", one, orchestrating([](const Request& request, Change& change) {
+               port_change(request, change.command).set_remove(true);
+               return Status();
+             }));
+  router.add("GET", one, listing([this](const Request& request, const Responder& responder) {
+               const Result<Nanos> wait =
+                   request.query.contains("wait") ? parse_duration(query(request, "wait")) : 0;
+               if (!wait || *wait > kLongestPortWait)
+                 return responder->respond(http::error_response(400, "`wait` must be a time of up to 60s"));
+               show_port(request, runtime_.now() + *wait, kHearingStep, responder);
+             }));
+  router.add("GET", route("chains/{chain}/ports"),
+             listing([this](const Request& request, const Responder& responder) {
+               const auto record = find_live_chain(agent_.directory(), chain_name(request));
+               if (!record) return responder->respond(response_for(record.error()));
+               poll_ports(runtime_, (*record)->chain(),
+                          {(*record)->ports().begin(), (*record)->ports().end()},
+                          [responder](const pb::PortList& list) { responder->respond(response_for(list)); });
+             }));
+}
+
+// The row is looked up at each try, since it may be changed or deleted meanwhile.
+void OperatorApi::show_port(const Request& request, Nanos until, Nanos pause, Responder responder) {
+  const auto record = find_live_chain(agent_.directory(), chain_name(request));
+  if (!record) return responder->respond(response_for(record.error()));
+  const std::string& id = request.params.at("port");
+  const std::string& server = request.params.at("server");
+  const auto port = std::ranges::find_if(
+      (*record)->ports(), [&](const pb::Port& each) { return each.id() == id && each.server() == server; });
+  if (port == (*record)->ports().end())
+    return responder->respond(
+        response_for(fail(Code::kNotFound, "there is no port '{}' on '{}'", id, server)));
+  poll_ports(runtime_, (*record)->chain(), {*port}, [=, this](const pb::PortList& list) {
+    const Nanos left = until - runtime_.now();
+    if (list.ports(0).state() == kPortIsWatched || left <= 0 || responder->closed())
+      return responder->respond(response_for(list.ports(0)));
+    runtime_.after(std::min(pause, left),
+                   [=, this] { show_port(request, until, pause + pause / 10, responder); });
+  });
 }
 
 void OperatorApi::add_tenant_routes(http::Router& router) {

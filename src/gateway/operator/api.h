@@ -52,6 +52,7 @@ class OperatorApi {
   http::Handler orchestrating(Prepare prepare) { return changing(std::move(prepare), pb::AccessKey::CHAINS); }
   control::Principal caller(const http::Request& request) const;  // Of one that guarded() has just let in.
   void add_chain_routes(http::Router& router);
+  void add_port_routes(http::Router& router);
   void add_tenant_routes(http::Router& router);
   void add_cluster_routes(http::Router& router);
 
@@ -59,6 +60,7 @@ class OperatorApi {
   void answer_when_heard(pb::Audience audience, pb::ChangeAnswer answer, Responder responder);
   void ask_who_has_heard(const std::shared_ptr<Hearing>& hearing);
   void end_hearing(Hearing& hearing);
+  void show_port(const http::Request& request, Nanos until, Nanos pause, Responder responder);
   void copy_piece(const http::Request& request, Responder responder);
   void show_status(const std::string& node, Responder responder);
 

@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "control/chain_settings.h"
 #include "control/path.h"
+#include "control/ports.h"
 
 namespace cw::node {
 namespace {
@@ -30,12 +31,25 @@ pb::ChainList list_chains(const control::Directory& directory, const std::string
     *info.mutable_spec() = control::spec_of(chain);
     for (const std::string& tap : control::awaited_taps(record)) info.add_waiting_for(tap);
     info.set_version(chain.version());
+    info.set_full_version(control::full_version(chain));
     info.set_verifier(record.verifier());
     info.set_group(record.group());
     info.set_removed(chain.removed());
     info.set_closing(chain.removed() && !record.retired());
   }
   return list;
+}
+
+Result<const pb::ChainRecord*> find_live_chain(const control::Directory& directory,
+                                               const pb::ChainName& name) {
+  std::vector<const pb::ChainRecord*> records = directory.chains_named(name.name());
+  std::erase_if(records, [&](const pb::ChainRecord* record) {
+    return record->chain().removed() || (!name.tenant().empty() && record->chain().tenant() != name.tenant());
+  });
+  if (records.empty()) return fail(Code::kNotFound, "there is no chain '{}'", name.name());
+  if (records.size() > 1)
+    return fail(Code::kInvalid, "several tenants have a chain '{}'; name the tenant", name.name());
+  return records.front();
 }
 
 pb::TenantList list_tenants(const control::Directory& directory) {

@@ -10,6 +10,9 @@ namespace cw::node {
 pb::ChainList list_chains(const control::Directory& directory, const std::string& tenant, ChainId after,
                           bool with_removed);
 
+Result<const pb::ChainRecord*> find_live_chain(const control::Directory& directory,
+                                               const pb::ChainName& name);
+
 pb::TenantList list_tenants(const control::Directory& directory);
 
 std::string format_retention(Nanos retention);

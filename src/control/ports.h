@@ -1,0 +1,33 @@
+#pragma once
+
+#include "control/edit.h"
+
+// Servers are settings, and ports are not. A chain's settings say which taps watch a set of ports, and how.
+// Its rows say which guests are in that set now. A row concerns only its server's taps, whose logs go on, so
+// it takes no version and no entry in the history or the trail.
+namespace cw::control {
+
+inline constexpr uint32_t kEditionOfPorts = 5;
+
+inline constexpr int kMaxPorts = 1024;  // Of one chain.
+inline constexpr int kMaxPortMacs = 16;
+
+// A repeat changes nothing, and waits as the first did.
+Status change_port(Edit edit, const pb::PortChange& change);
+
+// Whether sets and reserved names are written where they may be.
+Status admit_sets(Edit edit, const pb::Chain& chain);
+
+// Leaves of a record's ports what that node is to have. A tap has its server's in `chain`, and a gateway all,
+// each with its taps.
+void show_ports_to(const ClusterState& state, const pb::NodeSpec& node, pb::ChainRecord& record);
+
+bool has_sets(const pb::Chain& chain);
+
+// "3", or "3.1" once instances have joined or left. It differs after every change of the settings.
+std::string full_version(const pb::Chain& chain);
+
+// For ApplySpecs.if_version. A chain that does not exist has the version "0".
+Status check_version(const ClusterState& state, const pb::ApplySpecs& specs);
+
+}  // namespace cw::control
