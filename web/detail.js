@@ -91,7 +91,7 @@ async function describeBlock(chain, cursor, stop) {
 /** @type {(incident: Incident, verdict: Verdict) => boolean} */
 function isPartOf({type, reason, where, findings = []}, verdict) {
   if (type === 'coverage_lost') return verdict.reason === reason && verdict.where === where;
-  if (type === 'blackout') return verdict.packets > 0;
+  if (type === 'blackout' || type === 'all_blocked') return verdict.packets > 0;
   return verdict.findings.some((its) =>
     findings.some((found) => found.kind === its.kind && [its.where, 'other places'].includes(found.where)),
   );

@@ -15,12 +15,13 @@ const REDRAW_MS = 500;
 /** @type {Record<string, [string, Query]>} */
 const CHOICES = {
   serious: ['Serious', {type: 'tampering,blackout,drop', min_drop_rate: HEAVY_DROP_RATE}],
-  open: ['Not yet acknowledged', {type: 'tampering,blackout,drop,coverage_lost,stalled,congestion', unacknowledged: 'true'}],
+  open: ['Not yet acknowledged', {type: 'tampering,blackout,all_blocked,drop,coverage_lost,stalled,congestion', unacknowledged: 'true'}],
   all: ['All kinds', {}],
   tampering: ['Altered, injected, rerouted', {type: 'tampering'}],
   drop: ['Loss', {type: 'drop'}],
   congestion: ['Congestion', {type: 'congestion'}],
   blackout: ['Blackouts', {type: 'blackout'}],
+  all_blocked: ['All blocked', {type: 'all_blocked'}],
   coverage_lost: ['Not verified', {type: 'coverage_lost'}],
   settings_changed: ['Changes of settings', {type: 'settings_changed'}],
 };

@@ -21,7 +21,7 @@ const [BUSY_PACKETS, LEAST_COVERAGE] = [3000, 0.9];
 const READS = [
   [{type: 'tampering,blackout'}, 1000],
   [{type: 'drop', min_drop_rate: HEAVY_DROP_RATE}, 100],
-  [{type: 'drop,coverage_lost'}, 100],
+  [{type: 'drop,coverage_lost,all_blocked'}, 100],
 ];
 
 /** @typedef {{name: string, tone: Tone, text: string, sort?: string}} Standing */
@@ -34,6 +34,7 @@ const STANDINGS = {
   blackout: {sort: 'blackout', name: 'Blackout', tone: 'bad', text: 'A function dropped all'},
   heavyLoss: {sort: 'heavy_drop', name: 'Heavy loss', tone: 'bad', text: 'Over 0.1% dropped'},
   slightLoss: {sort: 'drop', name: 'Slight loss', tone: 'warn', text: 'A few packets dropped'},
+  allBlocked: {sort: 'all_blocked', name: 'All blocked', tone: 'warn', text: 'A scan, or a function at fault'},
   unchecked: {
     sort: 'contents_unknown',
     name: 'Gaps',

@@ -13,6 +13,7 @@ export const TYPES = {
   drop: 'Loss',
   congestion: 'Congestion',
   blackout: 'Blackout',
+  all_blocked: 'All blocked',
   coverage_lost: 'Not verified',
   stalled: 'Stalled',
   settings_changed: 'Settings',

@@ -99,7 +99,7 @@ function lately({recent, last_time, freshness}) {
  * @type {(latest: () => Chain, span: Span, stop: AbortSignal) => void} */
 export function summarize(latest, span, stop) {
   const {id, name} = latest();
-  const sets = ['tampering', 'blackout', 'drop', 'coverage_lost', 'congestion'].map(
+  const sets = ['tampering', 'blackout', 'drop', 'coverage_lost', 'congestion', 'all_blocked'].map(
     (type) => new IncidentSet({chain: name, chain_id: id, type}, span, MOST_OF_A_TYPE, stop, drawSoon),
   );
   const packets = span.to() < Infinity ? lookForPackets(latest(), span, stop) : undefined;
@@ -111,7 +111,7 @@ export function summarize(latest, span, stop) {
   function draw() {
     const chain = latest();
     drawn = sets.every(({loaded}) => loaded);
-    const [tampering, blackouts, drops, unverified, congestion] = sets.map(({incidents}) => incidents);
+    const [tampering, blackouts, drops, unverified, congestion, allBlocked] = sets.map(({incidents}) => incidents);
     const [fewTampering, fewBlackouts, fewDrops, fewUnverified, fewCongested] = sets.map(({cutShort}) => cutShort);
     const doubt =
       unverified.find(({contents}) => contents === 'unknown') ??
@@ -124,6 +124,7 @@ export function summarize(latest, span, stop) {
       blackouts.length > 0 && adviceBox(aboutIncident(blackouts[0]), newest(blackouts[0], span)),
       harm('drop', [...drops, ...tampering], span, fewDrops),
       doubt && adviceBox(aboutIncident(doubt), newest(doubt, span)),
+      allBlocked.length > 0 && adviceBox(aboutIncident(allBlocked[0]), newest(allBlocked[0], span)),
       harm('drop', congestion, span, fewCongested),
     ].filter(Boolean);
     const carried = packets ? packets.found : grewSince(chain, span.from());

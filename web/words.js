@@ -225,6 +225,14 @@ export function aboutIncident(incident) {
       action: `If you did not mean to block it all, check the rules and the health of ${incident.where}.`,
     };
   }
+  if (incident.type === 'all_blocked') {
+    return {
+      tone: 'warn',
+      title: `${incident.where} blocked everything that came`,
+      meaning: `It passed none of ${counted(incident.packets ?? 0, 'packet')}. No service that had lately passed was seen among them, so this may have been a scan, or a fault of the function.`,
+      action: `If your own traffic failed then, check the rules and the health of ${incident.where}.`,
+    };
+  }
   if (incident.type === 'stalled') {
     return {
       tone: 'warn',

@@ -2,7 +2,8 @@
 // before. A pause in the blocked packets ends it, and those that follow may make another. Bursts that are
 // each too short add up, if one function blocked them and nothing may have passed between them.
 //
-// A scan of an idle chain is no blackout. So one is told only once it has blocked a service that was passing.
+// A scan of an idle chain leaves the same evidence as a dead function whose every connection is new. So until
+// it has blocked a service that was passing, it is told only as `all_blocked`, which is true of both.
 //
 // Blocks are listed as they close, and those of different flows overlap. So a packet that passed is heard of
 // up to a block's length later than blocked ones of the same moment. A blackout is therefore held between
@@ -55,8 +56,12 @@ bool has_dark_ends(const Verdict& verdict) {
   return length > 0 && is_gap(verdict.first_time, verdict.last_time, length - 1);
 }
 
+bool is_to_be_told(const pb::Incident& blackout) {
+  return !blackout.only_probes() || blackout.tells_probes();
+}
+
 bool is_long_enough(const pb::Incident& blackout) {
-  return !blackout.only_probes() && blackout.packets() >= kLeastBlackoutPackets &&
+  return is_to_be_told(blackout) && blackout.packets() >= kLeastBlackoutPackets &&
          is_gap(blackout.first_time(), blackout.last_time(), kShortestBlackout - 1);
 }
 
@@ -73,9 +78,11 @@ bool is_probe(const Verdict& blocked, const pb::ChainHead& head) {
          std::ranges::count(head.services(), blocked.service) == 0;
 }
 
-// The burst with the earlier ones, if they are of its function.
+// The burst with the earlier ones, if they are of its function, and probes only if it is.
 pb::Incident joined(const pb::Incident& burst, pb::Incident earlier) {
-  if (earlier.blocks() == 0 || earlier.where() != burst.where()) return burst;
+  if (earlier.blocks() == 0 || earlier.where() != burst.where() ||
+      earlier.only_probes() != burst.only_probes())
+    return burst;
   earlier.set_last_sequence(burst.last_sequence());
   earlier.set_last_time(burst.last_time());
   earlier.set_blocks(earlier.blocks() + burst.blocks());
@@ -141,8 +148,12 @@ void IncidentWriter::watch_for_blackout(const Verdict& verdict, uint64_t sequenc
 
 void IncidentWriter::note_pause(const Verdict& next, bool blocked) {
   const pb::Incident& blackout = head_.blackout();
-  if (blackout.of_bursts() && blocked && blocker_of(next) == blackout.where()) return;
-  if (arrival_ && !blackout.only_probes()) {
+  if (blackout.of_bursts() && blocked && blocker_of(next) == blackout.where() &&
+      (!blackout.only_probes() || is_probe(next, head_)))
+    return;
+  const bool is_lesser =
+      blackout.only_probes() && head_.earlier_bursts().blocks() > 0 && !head_.earlier_bursts().only_probes();
+  if (arrival_ && is_to_be_told(blackout) && !is_lesser) {
     *head_.mutable_earlier_bursts() =
         is_long_enough(blackout) ? pb::Incident() : joined(blackout, head_.earlier_bursts());
   }
@@ -160,7 +171,7 @@ void IncidentWriter::forget_bursts() {
 // Only once the burst is over, so that one which is long enough by itself is told with its own times.
 void IncidentWriter::join_bursts(Nanos listed) {
   pb::Incident& burst = *head_.mutable_blackout();
-  if (is_long_enough(burst) || burst.only_probes() || !is_gap(burst.last_time(), listed, kLongestBlock))
+  if (is_long_enough(burst) || !is_to_be_told(burst) || !is_gap(burst.last_time(), listed, kLongestBlock))
     return;
   pb::Incident all = joined(burst, head_.earlier_bursts());
   if (!is_long_enough(all)) return;
@@ -243,6 +254,7 @@ void IncidentWriter::note_blocked(const Verdict& verdict, uint64_t sequence, boo
     begin(blackout, pb::Incident::BLACKOUT, verdict, sequence);
     blackout.set_withheld(true);
     blackout.set_only_probes(verdict.service != 0);
+    blackout.set_tells_probes(arrival_ && arrival_->rules >= 2);
     if (was_dark) blackout.set_first_time(head_.dark_from());  // Those blocks were listed before the pass.
   }
   if (const Sureness sureness = sureness_of(verdict, head_.last_passed_flow());

@@ -43,7 +43,8 @@ class Calendar {
   // From the first time that was dated in [since, until] to the last. A clock that has stepped since may have
   // been put right, so each time also has the date that it would have had. Dates that were skipped, as in an
   // outage, lie where that happened. Nothing if they are from before the calendar began.
-  std::optional<Span> times_of(Nanos since, Nanos until) const;
+  // `dissent` is how far another's wall clock is ahead of the leader's. It counts as a step yet to come.
+  std::optional<Span> times_of(Nanos since, Nanos until, Nanos dissent = 0) const;
 
   // The latest that the ledger's clock may have shown `ago` before it showed `present`: each step forward
   // may have been an outage, and a break may hide one of any length. Nothing if that is before the

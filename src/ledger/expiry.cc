@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kRowsPerTick = 4'000;
 constexpr size_t kVerdictsPerRow = 16;
 constexpr size_t kPassedPerRow = 16;  // Rows of age. Far fewer than a tick passes over can close at one time.
+constexpr Nanos kTrimEvery = 600 * kSecond;
 
 class Budget {
  public:
@@ -61,10 +62,11 @@ bool erase_window(ChainList& chain, std::string_view age_key, std::string_view a
   Reader in(age_row);
   const Zone window = read_zone(in);
   uint64_t next = in.done() ? window.first : in.varint();
-  chain.head().set_oldest_sequence(window.end);
+  const uint64_t trimmed = transaction.rules >= 2 ? chain.head().oldest_sequence() : 0;
+  chain.head().set_oldest_sequence(std::max(window.end, trimmed));
   if (window.holds != 0)
     chain.head().set_expired_until(std::max(chain.head().expired_until(), window.latest));
-  expire_time_index(chain.id(), chain.head(), transaction.rows, transaction.changes);
+  expire_time_index(chain.id(), window.end, chain.head(), transaction.rows, transaction.changes);
   erase_verdicts(chain.id(), window, next, budget, transaction);
   const bool is_gone = budget.left() && next == window.end;
   if (is_gone) {
@@ -77,6 +79,65 @@ bool erase_window(ChainList& chain, std::string_view age_key, std::string_view a
   }
   chain.save_alone(transaction.changes);
   return is_gone;
+}
+
+// Erases the window's pages that lie wholly before `end`, while the budget lasts. The rest go with the
+// window. Returns the latest date of its verdicts before `end`.
+Nanos trim_window(ChainId chain, const Zone& window, uint64_t end, Budget& budget, Transaction& transaction) {
+  FlowUnindexer unindexer(chain, window.first);
+  Zone expired;
+  const auto trim = [&](std::string_view key, std::string_view page) {
+    std::vector<Verdict> verdicts;
+    PageReader reader(page);
+    for (Verdict verdict; reader.next(verdict);) verdicts.push_back(verdict);
+    uint64_t sequence = last_number(key);
+    const bool goes = sequence + verdicts.size() <= end && budget.left();
+    for (const Verdict& verdict : verdicts) {
+      if (sequence < end) expired.add(verdict);
+      goes ? budget.spend(unindexer.add(verdict, sequence, transaction.changes)) : unindexer.keep(verdict);
+      ++sequence;
+    }
+    if (goes) transaction.changes.erase(key);
+    if (goes) budget.spend(verdicts.size() / kVerdictsPerRow);
+    return true;
+  };
+  transaction.rows.scan(page_key(chain, window.first), page_key(chain, window.end), trim);
+  unindexer.finish(transaction.rows, transaction.changes);
+  return expired.latest;
+}
+
+// A window goes with its last verdict, but an earlier release's may span months. So once a verdict is overdue
+// by more than a window of this release explains, all expire that the time index shows to have arrived before
+// `cutoff`. Returns whether the head has changed.
+bool trim_overdue(ChainList& chain, Nanos cutoff, Budget& budget, Transaction& transaction) {
+  pb::ChainHead& head = chain.head();
+  const uint64_t closed_end = chain.open_window().first;
+  if (!head.has_indexed_from() || head.oldest_sequence() >= closed_end || cutoff <= kLongestOpenWindow ||
+      cutoff < head.trimmed_to() + kTrimEvery || !budget.left())
+    return false;
+  const auto arrived_since = [&](Nanos clock) {
+    return std::min(first_arrived_since(chain.id(), head, clock, transaction.rows), closed_end);
+  };
+  const uint64_t overdue = arrived_since(cutoff - kLongestOpenWindow);
+  const uint64_t end = arrived_since(cutoff);
+  std::vector<Zone> windows;
+  const RowKey table(Table::kWindow, chain.id());
+  transaction.rows.scan(table, table.end(), [&](auto, std::string_view row) {
+    Reader in(row);
+    const Zone window = read_zone(in);
+    if (window.first < end && window.end > head.oldest_sequence()) windows.push_back(window);
+    return window.first < end;
+  });
+  if (!windows.empty() && overdue > std::max(windows.front().first, head.indexed_from())) {
+    for (const Zone& window : windows) {
+      const Nanos latest = trim_window(chain.id(), window, end, budget, transaction);
+      head.set_expired_until(std::max(head.expired_until(), latest));
+    }
+    head.set_oldest_sequence(std::max(head.oldest_sequence(), end));
+    trim_time_index(chain.id(), cutoff, head, transaction.rows, transaction.changes);
+  }
+  if (budget.left()) head.set_trimmed_to(cutoff);
+  return true;
 }
 
 Nanos retention_of(ChainId chain, const pb::LedgerCommand::Tick& tick) {
@@ -180,12 +241,16 @@ bool expire(Chains& chains, const pb::LedgerCommand::Tick& tick, Transaction& tr
     const Nanos open_for = clock - chain.head().window_opened();
     const bool closes = chain.has_open_verdicts() && open_for >= std::min(retention, kLongestOpenWindow);
     if (closes) chain.close_window(transaction);
+    // What this tick has closed is not in the store yet, so that waits for the next.
+    const bool trims = transaction.rules >= 2;
+    const bool trimmed = trims && !closes && trim_overdue(chain, clock - retention, budget, transaction);
+    overdue |= trims && closes && open_for >= retention + kLongestOpenWindow;
     pb::ChainHead& head = chain.head();
     overdue |= closes && head.has_indexed_from() && head.grew_at() + kLongestTick <= clock - retention;
     const bool ends = head.has_retired_at() && !head.erased() && head.retired_at() <= clock - retention &&
                       is_empty(chain, transaction.rows);
     if (ends) head.set_erased(true);
-    if (closes || erased || ends) chain.save(transaction.changes);
+    if (closes || trimmed || erased || ends) chain.save(transaction.changes);
   }
   return overdue || !budget.left();
 }

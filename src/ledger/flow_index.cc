@@ -149,6 +149,11 @@ size_t FlowUnindexer::add(const Verdict& verdict, uint64_t sequence, raft::Batch
   return (buckets_.size() - before) * kBucketFlows;
 }
 
+void FlowUnindexer::keep(const Verdict& verdict) {
+  buckets_.erase(bucket_of({verdict.log, verdict.flow}));
+  if (closes_log(verdict)) buckets_.erase(bucket_of({verdict.log, kClosingFlow}));
+}
+
 void FlowUnindexer::finish(Rows& rows, raft::Batch& changes) {
   for (const FlowId bucket : buckets_) {
     const RowKey prefix = presence_prefix(chain_, bucket);

@@ -89,6 +89,7 @@ class FlowUnindexer {
 
   // Returns how many more rows finish() may change for it.
   size_t add(const Verdict& verdict, uint64_t sequence, raft::Batch& changes);
+  void keep(const Verdict& verdict);  // A later one of the window, which stays.
   void finish(Rows& rows, raft::Batch& changes);
 
  private:

@@ -13,7 +13,8 @@ bool among(uint32_t types, IncidentType type) { return types == 0 || (types & bi
 
 IncidentType type_of(const pb::Incident& incident) {
   if (incident.type() == pb::Incident::COVERAGE_LOST) return IncidentType::kCoverageLost;
-  if (incident.type() == pb::Incident::BLACKOUT) return IncidentType::kBlackout;
+  if (incident.type() == pb::Incident::BLACKOUT)
+    return incident.only_probes() ? IncidentType::kAllBlocked : IncidentType::kBlackout;
   if (incident.type() == pb::Incident::STALLED) return IncidentType::kStalled;
   if (incident.congestion()) return IncidentType::kCongestion;
   const auto is_drop = [](const auto& finding) { return static_cast<Kind>(finding.kind()) == Kind::kDrop; };
@@ -55,6 +56,8 @@ void note_latest(const pb::Incident& incident, pb::LatestIncidents& latest) {
       return latest.set_coverage_lost(later(latest.coverage_lost()));
     case IncidentType::kBlackout:
       return latest.set_blackout(later(latest.blackout()));
+    case IncidentType::kAllBlocked:
+      return latest.set_all_blocked(later(latest.all_blocked()));
     case IncidentType::kCongestion:
       return latest.set_congestion(later(latest.congestion()));
     case IncidentType::kStalled:
@@ -82,6 +85,7 @@ void follow_clock_back(Nanos block_end, pb::LatestIncidents& latest) {
   latest.set_coverage_lost(within(latest.coverage_lost()));
   latest.set_contents_unknown(within(latest.contents_unknown()));
   latest.set_blackout(within(latest.blackout()));
+  latest.set_all_blocked(within(latest.all_blocked()));
   latest.set_congestion(within(latest.congestion()));
   latest.set_unsorted(within(latest.unsorted()));
 }
@@ -90,13 +94,13 @@ Nanos latest_of(const pb::LatestIncidents& latest, uint32_t types) {
   const auto of = [&](IncidentType type, Nanos time) {
     return among(types, type) && time != 0 ? time : kLongAgo;
   };
-  return std::max({latest.unsorted() != 0 ? latest.unsorted() : kLongAgo,
-                   latest.set_back_from() != 0 ? latest.set_back_from() : kLongAgo,
-                   of(IncidentType::kTampering, latest.tampering()), of(IncidentType::kDrop, latest.drop()),
-                   of(IncidentType::kCoverageLost, latest.coverage_lost()),
-                   of(IncidentType::kBlackout, latest.blackout()),
-                   of(IncidentType::kCongestion, latest.congestion()),
-                   of(IncidentType::kStalled, latest.stalled())});
+  return std::max(
+      {latest.unsorted() != 0 ? latest.unsorted() : kLongAgo,
+       latest.set_back_from() != 0 ? latest.set_back_from() : kLongAgo,
+       of(IncidentType::kTampering, latest.tampering()), of(IncidentType::kDrop, latest.drop()),
+       of(IncidentType::kCoverageLost, latest.coverage_lost()),
+       of(IncidentType::kBlackout, latest.blackout()), of(IncidentType::kAllBlocked, latest.all_blocked()),
+       of(IncidentType::kCongestion, latest.congestion()), of(IncidentType::kStalled, latest.stalled())});
 }
 
 }  // namespace cw::ledger

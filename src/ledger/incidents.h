@@ -13,7 +13,8 @@ enum class IncidentType : uint8_t {
   kSettingsChanged,
   kBlackout,
   kCongestion,
-  kStalled
+  kStalled,
+  kAllBlocked
 };
 
 // A chain that loses this share of its packets has more than a network's ordinary loss.

@@ -7,21 +7,27 @@
 namespace cw::ledger {
 namespace {
 
+constexpr Nanos kLeastDissent = kSecond;  // Between two wall clocks. A query's way may explain less.
+
 std::optional<Nanos> if_set(bool is_set, Nanos time) { return is_set ? std::optional(time) : std::nullopt; }
 
 }  // namespace
 
-void Period::place(const Machine& machine, Nanos now) {
+void Period::place(const Machine& machine, Nanos now, std::optional<Nanos> askers_wall) {
   const Calendar calendar = machine.present_calendar();
   precedes_index_ = calendar.empty();
   if (precedes_index_) return;
   const Nanos present = machine.clock_at(now);
   const bool has_end = until_.date != kForever;
 
+  const Nanos today = calendar.date_of_present(present);
+  const Nanos apart = bounded(askers_wall.value_or(today) - bounded(today));
+  const Nanos dissent = std::abs(apart) < kLeastDissent || !askers_wall ? 0 : apart;
+
   // A clock that was once far ahead does not bring its time into every period that has no end.
-  const Nanos last_date = has_end && !until_.ago ? until_.date : calendar.date_of_present(present);
+  const Nanos last_date = has_end && !until_.ago ? until_.date : today + std::max<Nanos>(dissent, 0);
   const Nanos first_date = since_.ago ? kLongAgo : since_.date;
-  const auto dated = calendar.times_of(first_date, std::max(first_date, last_date));
+  const auto dated = calendar.times_of(first_date, std::max(first_date, last_date), dissent);
   if (since_.ago) {
     since_.clock = present - *since_.ago;
     follows_old_ = since_.clock > calendar.saved().stretches(0).from();

@@ -9,7 +9,8 @@
 // in it, to where the list was first complete past its end. No wall clock bears on that.
 //
 // An end that is given as a date is placed by the calendar. Such a period also holds whatever its tagger
-// dated within it, so either clock may be wrong. Verdicts of earlier releases have only those dates.
+// dated within it, and what the asker's clock would have, so one right clock of the three is enough. Verdicts
+// of earlier releases have only those dates.
 namespace cw::ledger {
 
 class Period {
@@ -25,7 +26,8 @@ class Period {
     if (filter.has_until()) until_.date = filter.until();
     if (steady.has_since()) since_.ago = bounded(query.now()) - bounded(steady.since());
     if (steady.has_until()) until_.ago = bounded(query.now()) - bounded(steady.until());
-    if (filter.has_since() || filter.has_until()) place(machine, now);
+    if (filter.has_since() || filter.has_until())
+      place(machine, now, query.has_wall() ? std::optional(bounded(query.wall())) : std::nullopt);
   }
 
   // Its ends as dates. A duration spans every date that the leaders' wall clocks showed in it.
@@ -72,7 +74,7 @@ class Period {
     Nanos last_date = kLongAgo;
   };
 
-  void place(const Machine& machine, Nanos now);
+  void place(const Machine& machine, Nanos now, std::optional<Nanos> askers_wall);
   bool holds(const Known& known, const pb::ChainHead& head) const;
 
   // For verdicts of which the last arrived then, if it is indexed, and none is dated after `date`.

@@ -59,6 +59,7 @@ Periods periods_of(const Machine& machine, const pb::IncidentQuery& query, Nanos
   pb::IncidentQuery news;
   *news.mutable_filter() = query.news();
   news.set_now(query.now());
+  if (query.has_wall()) news.set_wall(query.wall());
   return {{machine, query, now}, {machine, news, now}};
 }
 

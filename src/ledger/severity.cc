@@ -12,10 +12,9 @@ constexpr auto kNames = std::to_array<std::string_view>({"minor", "info", "warni
 // A tap's restart, or a change of settings, leaves less than this unchecked.
 constexpr Nanos kLongestRoutineGap = 10 * kSecond;
 
-bool is_long_gap(const pb::Incident& incident) {
+bool is_long(const pb::Incident& incident) {
   // Halved, since a verdict's times may be any numbers at all.
-  return incident.contents_unknown() &&
-         incident.last_time() / 2 - incident.first_time() / 2 > kLongestRoutineGap / 2;
+  return incident.last_time() / 2 - incident.first_time() / 2 > kLongestRoutineGap / 2;
 }
 
 }  // namespace
@@ -25,7 +24,9 @@ Severity severity_of(const pb::Incident& incident) {
     case IncidentType::kDrop:
       return chain_drop_rate(incident) >= kHeavyDropRate ? Severity::kWarning : Severity::kInfo;
     case IncidentType::kCoverageLost:
-      return is_long_gap(incident) ? Severity::kWarning : Severity::kInfo;
+      return incident.contents_unknown() && is_long(incident) ? Severity::kWarning : Severity::kInfo;
+    case IncidentType::kAllBlocked:
+      return is_long(incident) ? Severity::kWarning : Severity::kInfo;
     case IncidentType::kStalled:
       return Severity::kWarning;
     case IncidentType::kSettingsChanged:

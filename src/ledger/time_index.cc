@@ -71,15 +71,24 @@ void seal_time_index(ChainId chain, pb::ChainHead& head, raft::Batch& changes) {
   head.clear_times();
 }
 
-void expire_time_index(ChainId chain, pb::ChainHead& head, Rows& rows, raft::Batch& changes) {
+void expire_time_index(ChainId chain, uint64_t end, pb::ChainHead& head, Rows& rows, raft::Batch& changes) {
   const RowKey table(Table::kTimes, chain);
   rows.scan(row_at(chain, head.expired_before() - 1), table.end(), [&](std::string_view key, auto) {
-    if (last_number(key) >= head.oldest_sequence()) return false;
+    if (last_number(key) >= end) return false;
     const uint64_t second = last_number(key.substr(0, key.size() - sizeof(uint64_t)));
     head.set_expired_before(static_cast<Nanos>(second + 1) * kSecond);
     changes.erase(key);
     return true;
   });
+}
+
+void trim_time_index(ChainId chain, Nanos clock, pb::ChainHead& head, Rows& rows, raft::Batch& changes) {
+  if (clock <= head.expired_before()) return;
+  rows.scan(row_at(chain, head.expired_before() - 1), row_at(chain, clock), [&](std::string_view key, auto) {
+    changes.erase(key);
+    return true;
+  });
+  head.set_expired_before(clock / kSecond * kSecond);
 }
 
 uint64_t first_arrived_since(ChainId chain, const pb::ChainHead& head, Nanos clock, Rows& rows) {

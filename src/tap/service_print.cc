@@ -16,15 +16,4 @@ uint16_t service_print(const Connection& connection) {
   return static_cast<uint16_t>(hash % UINT16_MAX + 1);
 }
 
-uint16_t PoolServices::print(Connection connection) {
-  const uint16_t service = service_print(connection);
-  if (std::ranges::count(services_, service) > 0) return service;
-  connection.src = connection.dest = {};
-  const uint16_t port = service_print(connection);
-  services_[next_] = service;
-  ports_[next_] = port;
-  next_ = (next_ + 1) % services_.size();
-  return std::ranges::count(ports_, port) > std::ssize(ports_) / 2 ? port : service;
-}
-
 }  // namespace cw::tap

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "tap/service_print.h"
+
 namespace cw::tap {
 namespace {
 
@@ -82,10 +84,8 @@ void Flows::admit_repeaters(const PackedPackets& run, std::span<Flow* const> kno
 }
 
 void Flows::add_to_pool(const PackedPackets& run, size_t index, const Sighting& sighting) {
-  if (pool_.packets < PoolServices::kSampled) [[unlikely]] {
-    const uint16_t service = pool_services_.print(run.connection(index));
-    if (pool_.packets == 0) pool_service_ = service;
-  }
+  if (pool_.packets == 0) [[unlikely]]
+    pool_service_ = service_print(run.connection(index));
   pool_.add(sighting);
 }
 

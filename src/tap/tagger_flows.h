@@ -3,7 +3,6 @@
 #include <optional>
 
 #include "chain.pb.h"
-#include "tap/service_print.h"
 #include "tap/tag_table.h"
 #include "tap/tagger_probation.h"
 #include "tap/tagger_repeats.h"
@@ -112,7 +111,6 @@ class Flows {
   LogId log_;
   Block pool_;
   uint16_t pool_service_ = 0;
-  PoolServices pool_services_;
   std::vector<std::pair<Nanos, Waits>> waits_;  // Of the packets that were logged at each time.
   TagTable<Flow> flows_;
   Probation probation_;

@@ -1,6 +1,7 @@
 #include <random>
 
 #include "ledger/incidents.h"
+#include "ledger/severity.h"
 #include "tests/ledger/fixture.h"
 
 namespace cw::ledger::test {
@@ -60,11 +61,12 @@ class Blackouts : public testing::TestWithParam<bool>, public Ledger {
     apply(command);
   }
 
-  std::vector<Span> told() {
+  std::vector<Span> told(IncidentType type = IncidentType::kBlackout, Severity least = Severity::kInfo) {
     pb::IncidentQuery query;
     query.add_chains(kChain);
     query.set_limit(kMaxReadIncidents);
-    query.mutable_filter()->set_types(bit_of(IncidentType::kBlackout));
+    query.mutable_filter()->set_types(bit_of(type));
+    query.mutable_filter()->set_least_severity(static_cast<uint32_t>(least));
     const auto list = read_incidents(machine(), query, 0);
     std::vector<Span> spans;
     for (const pb::Incident& each : list->incidents())
@@ -193,6 +195,32 @@ TEST_P(NewBlackouts, AScanIsNoneUntilAServiceThatPassedIsBlocked) {
   service_ = 53;
   block(200'000, 204'000);
   EXPECT_THAT(told(), ElementsAre(Span(200'000, 204'000)));
+}
+
+TEST_P(NewBlackouts, G17_NewServicesThatAreAllBlockedAreToldAsThat) {
+  service_ = 53;
+  append({passed(0, 100)});
+  service_ = 2001;
+  block(100, 8000);
+  EXPECT_THAT(told(IncidentType::kAllBlocked), ElementsAre(Span(100, 8000)));
+  EXPECT_THAT(told(IncidentType::kAllBlocked, Severity::kWarning), IsEmpty());
+  machine().reload();
+  block(8000, 11'000);
+  EXPECT_THAT(told(IncidentType::kAllBlocked, Severity::kWarning), ElementsAre(Span(100, 11'000)));
+  EXPECT_THAT(told(), IsEmpty());
+  service_ = 53;
+  block(11'000, 11'100);
+  EXPECT_THAT(told(), ElementsAre(Span(100, 11'100)));
+  EXPECT_THAT(told(IncidentType::kAllBlocked), IsEmpty());
+}
+
+TEST_P(NewBlackouts, G17_AndSoAreTheirBursts) {
+  service_ = 53;
+  append({passed(0, 100)});
+  service_ = 2001;
+  for (const Nanos at : {50'000, 100'000, 150'000}) burst(at);
+  EXPECT_THAT(told(IncidentType::kAllBlocked), testing::SizeIs(1));
+  EXPECT_THAT(told(), IsEmpty());
 }
 
 TEST_P(Blackouts, AScanIsNotJoinedToWhatIsBlockedOnceTrafficPassesAgain) {

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "tests/ledger/fixture.h"
 
 namespace cw::ledger::test {
@@ -205,13 +203,73 @@ TEST_F(MachineTest, N3245_ARestoresGapExpiresAfterAWindowThatAnEarlierReleaseClo
   EXPECT_GT(oldest, 0);
 }
 
-TEST_F(MachineTest, Open_N3241_AndThoseInAWindowThatAnEarlierReleaseLeftOpen) {
-  append({clean(0, 0)});
+class LongWindows : public testing::Test, public Ledger {
+ protected:
+  // As an earlier release did, which closed no window by its age.
+  void append_at(Nanos now, const std::vector<Verdict>& verdicts) {
+    set_time(now, now);
+    if (machine().chain(kChain).head().epoch() == 0) write(claim_command(1, 1));
+    pb::LedgerCommand earlier = append_command(verdicts);
+    *earlier.mutable_stamp() = machine().stamp(earlier, now);
+    earlier.mutable_stamp()->clear_rules();
+    raft::Batch changes;
+    ASSERT_TRUE(machine().apply(earlier.SerializeAsString(), changes) && store().write(changes));
+  }
+
+  void expire_at(Nanos now, Nanos retention) {
+    set_time(now, now);
+    for (int i = 0; i < 4; ++i) tick(0, retention);
+    machine().reload();
+  }
+
+  int kept_of_flow(uint64_t flow) {
+    pb::VerdictQuery query;
+    query.set_chain(kChain);
+    query.set_limit(1000);
+    query.mutable_filter()->mutable_flow()->set_log(clean(flow, 0).log);
+    query.mutable_filter()->mutable_flow()->set_flow(flow);
+    return read_verdicts(machine(), query, 0)->sequences_size();
+  }
+
+  uint64_t oldest() { return machine().chain(kChain).head().oldest_sequence(); }
+};
+
+TEST_F(LongWindows, N3241_LoseTheirOldVerdictsAndKeepTheRest) {
+  append_at(kSecond, {clean(2, 0)});
+  append_at(9'900 * kSecond, {clean(2, 1)});
+  append_at(10'000 * kSecond, {clean(2, 2)});
+  expire_at(10'000 * kSecond, 100 * kSecond);
+  EXPECT_EQ(oldest(), 1);
+  EXPECT_EQ(kept_of_flow(2), 2);
+}
+
+TEST_F(LongWindows, N3241_LoseTheirOldPagesAndAtLastAllTheirRows) {
+  constexpr Nanos kDay = 24 * (3600 * kSecond);
+  for (uint64_t day = 0; day < 10; ++day) {
+    std::vector<Verdict> verdicts;
+    for (uint64_t i = 0; i < 30; ++i)
+      verdicts.insert(verdicts.end(), {clean(2, 30 * day + i), clean(1000 * (day + 1), i)});
+    append_at(static_cast<Nanos>(day) * kDay + kSecond, verdicts);
+  }
+  for (const Nanos day : {9, 10}) {
+    expire_at(day * kDay + (3600 * kSecond), 3 * kDay);
+    const uint64_t days_kept = 12 - day;
+    EXPECT_EQ(oldest(), 600 - 60 * days_kept);
+    EXPECT_EQ(kept_of_flow(2), 30 * days_kept);
+    EXPECT_EQ(kept_of_flow(10'000), 30);
+    EXPECT_FALSE(*machine().state().get(page_key(kChain, oldest() - 60)));
+    EXPECT_TRUE(*machine().state().get(page_key(kChain, oldest())));
+  }
+  expire_at(500 * kDay, 3 * kDay);
+  EXPECT_EQ(store().size(), 3);  // The head, the group's row and its calendar.
+}
+
+TEST_F(LongWindows, N3241_KeepVerdictsWhoseArrivalIsUnknown) {
+  append({clean(2, 0)});
   tick(10'000 * kSecond, 0);
-  append({clean(0, 1)});
-  set_time(10'000 * kSecond, 10'000 * kSecond);
-  for (int i = 0; i < 2; ++i) tick(0, 100 * kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(machine().chain(kChain).head().oldest_sequence(), 1), "oldest_sequence");
+  append_at(10'000 * kSecond, {clean(2, 1)});
+  expire_at(10'000 * kSecond, 100 * kSecond);
+  EXPECT_EQ(oldest(), 0);
 }
 
 }  // namespace

@@ -138,7 +138,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   }
 
   void ask(Source group, const std::shared_ptr<pb::IncidentQuery>& asked, bool first) {
-    asked->set_now(ledger_.runtime().now());
+    ledger_.stamp(*asked);
     ledger_.read<pb::IncidentList>(share_, group, ledger::kReadIncidents, *asked,
                                    [this, alive = shared_from_this(), group, asked, first](
                                        Result<pb::IncidentList> list, Nanos asked_at) {
@@ -160,7 +160,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
 
   // An incident that grows moves to the end of the feed, and so may have eluded a search of several reads.
   void ask_for_moved(Source group, const std::shared_ptr<pb::IncidentQuery>& asked) {
-    asked->set_now(ledger_.runtime().now());
+    ledger_.stamp(*asked);
     asked->set_after(offers_.at(group).position);
     const auto take_moved = [this, alive = shared_from_this(), group, asked](Result<pb::IncidentList> list,
                                                                              Nanos) {

@@ -100,10 +100,12 @@ void add_lost_coverage(Json& json, const pb::Incident& incident) {
 }
 
 void add_blackout(Json& json, const pb::Incident& incident) {
-  json["summary"] =
-      fmt::format("{} was passing traffic, then let none of {} packets through in {}", incident.where(),
-                  incident.packets(),
+  const std::string what =
+      fmt::format("let none of {} packets through in {}", incident.packets(),
                   format_duration((incident.last_time() - incident.first_time()) / kSecond * kSecond));
+  json["summary"] = incident.only_probes()
+                        ? fmt::format("{} {}: a scan, or a fault of the function", incident.where(), what)
+                        : fmt::format("{} was passing traffic, then {}", incident.where(), what);
   json["where"] = incident.where();
 }
 

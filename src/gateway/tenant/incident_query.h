@@ -7,8 +7,9 @@
 namespace cw::node::tenant {
 
 // The names of ledger::IncidentType.
-inline constexpr auto kIncidentTypes = std::to_array<std::string_view>(
-    {"tampering", "drop", "coverage_lost", "settings_changed", "blackout", "congestion", "stalled"});
+inline constexpr auto kIncidentTypes =
+    std::to_array<std::string_view>({"tampering", "drop", "coverage_lost", "settings_changed", "blackout",
+                                     "congestion", "stalled", "all_blocked"});
 
 std::string incident_id(const pb::Incident& incident);
 

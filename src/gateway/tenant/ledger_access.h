@@ -50,6 +50,12 @@ class LedgerAccess {
   // The group to ask about a chain, or 0 while it waits for one.
   uint32_t group_of(const pb::ChainRecord& record) const;
 
+  // Gives a query the clocks by which its period is placed.
+  void stamp(auto& query) const {
+    query.set_now(runtime_.now());
+    query.set_wall(runtime_.wall());
+  }
+
   // `done` runs later. Fails with kLimit if the share's queue is full, and as allows() does.
   template <typename Answer, typename Query>
   void read(const Share& share, uint32_t group, Method method, const Query& query, Done<Answer> done) {

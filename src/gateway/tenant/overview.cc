@@ -59,6 +59,7 @@ Json latest_json(const pb::LatestIncidents& latest) {
   add("heavy_drop", latest.heavy_drop());
   add("congestion", latest.congestion());
   add("blackout", latest.blackout());
+  add("all_blocked", latest.all_blocked());
   add("coverage_lost", latest.coverage_lost());
   add("contents_unknown", latest.contents_unknown());
   add("unsorted", latest.unsorted());

@@ -32,7 +32,7 @@ class Search : public std::enable_shared_from_this<Search> {
   void next() {
     if (const pb::ChainRecord* record = ledger_.directory().find_chain(query_.chain()))
       list_end_ = record->list_end();
-    query_.set_now(ledger_.runtime().now());
+    ledger_.stamp(query_);
     ledger_.read<pb::VerdictSlice>(share_, group_, ledger::kReadVerdicts, query_,
                                    [self = shared_from_this()](const auto& slice, Nanos asked_at) {
                                      slice ? self->take(*slice, asked_at) : self->done_(slice.error());
@@ -213,7 +213,7 @@ void read_hours(LedgerAccess& ledger, const Share& share, uint32_t group, pb::Ve
                 [&ledger, share, group, query = std::move(query),
                  done = std::move(done)](const Result<VerdictRange>& standing) mutable {
                   if (!standing) return done(standing.error());
-                  query.set_now(ledger.runtime().now());
+                  ledger.stamp(query);
                   ledger.read<pb::HourList>(share, group, ledger::kReadHours, query,
                                             [standing, done](Result<pb::HourList> list, Nanos) {
                                               list ? done(HourRange{std::move(*list), *standing})

@@ -1,6 +1,6 @@
-"""A firewall lets nothing through for 5 s, on a chain whose every connection goes to another server. No `blackout`.
+"""A firewall lets nothing through for 5 s, on a chain whose every connection goes to another server. No incident.
 
-Control: all go to one server.
+That looks like a scan, so it is to be `all_blocked`. Control: all go to one server, which is a `blackout`.
 """
 # Fixed: G17
 
@@ -28,8 +28,9 @@ def body(cluster):
     time.sleep(3)
     send(query, 30, 11)
     wait_for(lambda: total("packets") == 330, 20, "the verdicts")
-    told = wait(lambda: get(token, "/v1/incidents?type=blackout")["incidents"], 8)
-    return not told, f"{total('policy_drops')} packets blocked; {len(told)} blackouts told"
+    wanted = "blackout" if CONTROL else "all_blocked"
+    told = wait(lambda: get(token, f"/v1/incidents?type={wanted}")["incidents"], 8)
+    return not told, f"{total('policy_drops')} packets blocked; {len(told)} {wanted} told"
 
 
 main(body, gateways=1)
