@@ -1,6 +1,6 @@
 # F80: Before Linux 6.6 a tap's first attachment drops packets, and other tenants' chains read drop.
 
-Status: open
+Status: fixed
 Class: HARM
 
 **Found by.** A tester (a model), in the first check of `9bb1a7a`.
@@ -19,13 +19,13 @@ Class: HARM
   That gives each send queue `noop_qdisc`, which drops what it is given, until `dev_activate`.
 - XDP sees nothing that is sent. Netfilter has no BPF hook before 6.4. A packet socket cannot hold a frame, and its filter may not call the helpers that tell how one will be cut.
 
-So whoever adds the qdisc to a running interface loses those packets, and to refuse the point would only leave the same step to the operator. The packets are really lost, so `drop` is the right verdict.
-The guide says to add `clsact` as the interface is made, which loses nothing.
+So whoever adds the qdisc to a running interface loses those packets: in 44 of 60 tries on a veth that sends without a pause.
 
-**Test.** `WatcherTest.Open_F80_TheFirstAttachmentLosesNoPacket`, which is expected to fail in `make test-kernel`: 100 first attachments to a veth that sends without a pause. Adding `clsact` lost packets in 44 of 60.
+**Rule,** before 6.6. A tap adds `clsact` only to an interface that is down or has no carrier. At any other the point is blind, and the tap gives the `tc` command. It attaches as soon as the qdisc is there.
+That is an install step on Debian 12. A node's `add_clsact = true` skips it, and accepts the loss. The tagger's own devices carry nothing yet, and are exempt.
 
-**Review.** A model that wrote none of it read `qdisc_graft` in that source, and agrees that this is a limit before Linux 6.6.
+**What lost.** We first called this a limit, since refusing only leaves the step to the operator. A reviewing model objected that the loss is then ChainWitness's own, and reads as tampering. The operator can take the step as the interface is made, which loses nothing.
 
-**Reopened.** This entry was "a tap's first attachment to an interface without `clsact` drops what it is sending, and other chains read `drop`", with the status "limit". A model that reviewed 27175e74 found this left, in its own words and figures: Before Linux 6.6 a tap's first attachment drops packets, and other tenants' chains read `drop`. **Fixable.** Refuse a point on a running interface without `clsact` unless the operator forces it. Linux forces the loss only on whoever adds the qdisc, and promise 4 forbids that ChainWitness's own losses read as tampering.
+A carrier that comes in the microseconds between the tap's question and its adding the qdisc can still lose a frame.
 
-**Not done.** To refuse the point would leave a guest unwatched on Debian 12 after each restart that makes its interface anew, until the operator adds `clsact`, which loses the same packets. A hook that adds it as the interface is made must come first.
+**Test.** `WatcherTest.F80_*`, in `make test-kernel`. The first was expected to fail there before.

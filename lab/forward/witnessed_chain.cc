@@ -97,8 +97,8 @@ class WitnessedChain : public ForwardChain {
         watched_ ? io::UdpSocket::open(kAnyLoopbackPort) : wiring.links.open(pumps_.size());
     if (!socket) return socket.error();
     const std::string& name = tap.node();
-    auto watcher =
-        watched_ ? kernel::Watcher::open({.role = role, .node = name}) : std::unique_ptr<kernel::Watcher>();
+    auto watcher = watched_ ? kernel::Watcher::open({.role = role, .node = name, .adds_clsact = true})
+                            : std::unique_ptr<kernel::Watcher>();
     if (!watcher) return watcher.error();
     if (*watcher) rings_.push_back((*watcher)->fd());
     tap.set_packet_address(name);

@@ -71,6 +71,7 @@ plug() {
   local next ways=()
   ip link add name "to-$1" netns "$prefix-taps" type veth peer name to-taps netns "$prefix-$1" \
     address "02:00:00:00:01:0$2"
+  inside taps tc qdisc add dev "to-$1" clsact
   inside taps ip link set "to-$1" master switch up
   inside taps bridge fdb replace "02:00:00:00:01:0$2" dev "to-$1" master static # Or it would flood, and so reroute.
   inside "$1" sysctl -qw net.ipv4.ip_forward=1 net.ipv4.fib_multipath_hash_policy=1
