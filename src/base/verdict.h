@@ -39,6 +39,7 @@ enum class Reason : uint8_t {
   kNotCaptured,      // Capture files only: they could not show that all of some packet was unchanged.
   kVerdictsLost,     // The ledger was restored, and has lost whatever verdicts it had for this time.
   kUncheckedChange,  // The witness in `where` cannot tell whether what its function did is allowed.
+  kMisaddressed,     // A sender addressed frames to nobody of the chain, or to more than its next stage.
 };
 
 // Another kind and hop that the evidence for a finding allows.
@@ -62,6 +63,7 @@ struct Finding {
   uint32_t sequels = 0;
 
   bool congestion = false;  // Drops that a declared queue on that link has counted.
+  bool switched = false;    // Drops or copies that the switch on that link makes in its own job.
 
   bool operator==(const Finding&) const = default;
 };

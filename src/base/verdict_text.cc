@@ -20,7 +20,7 @@ constexpr auto kKinds = std::to_array<std::string_view>({"drop", "modify", "inje
 constexpr auto kReasons = std::to_array<std::string_view>(
     {"none", "too_few_carriers", "timing_noise", "no_evidence", "tap_overflow", "tap_blind",
      "tagger_restarted", "settings_changed", "late_or_injected", "chain_removed", "identical_copies",
-     "function_silent", "not_captured", "verdicts_lost", "unchecked_change"});
+     "function_silent", "not_captured", "verdicts_lost", "unchecked_change", "misaddressed"});
 
 constexpr std::string_view kNotIp = "non-IP";
 constexpr size_t kLogDigits = 16;
@@ -146,6 +146,7 @@ Finding read_finding(const json& object) {
   for (const json& name : object.value("explained_by", json::array()))
     finding.explained_by |= or_throw(parse_permission(name.get<std::string>()));
   finding.congestion = object.value("congestion", false);
+  finding.switched = object.value("switched", false);
   finding.sequels = object.value("sequels", 0U);
   return finding;
 }
@@ -262,6 +263,7 @@ void append_json_members(std::string& out, const std::vector<Finding>& findings)
     if (finding.sequels > 0) append(out, R"(,"sequels":)", finding.sequels);
     if (finding.connection) append_json_members(out, *finding.connection);
     if (finding.congestion) out += R"(,"congestion":true)";
+    if (finding.switched) out += R"(,"switched":true)";
     if (!finding.others.empty()) append_others(out, finding.others);
     if (finding.explained_by != 0)
       append(out, R"(,"explained_by":)", json(permission_names(finding.explained_by)).dump());
@@ -314,6 +316,7 @@ std::string format_findings(const std::vector<Finding>& findings) {
     text += fmt::format(" ({})",
                         finding.connection ? format_connection(*finding.connection) : "other connections");
     if (finding.congestion) text += " [congestion]";
+    if (finding.switched) text += " [switched]";
     if (finding.sequels > 0) text += fmt::format(" [{} may be part of a deed already told]", finding.sequels);
     if (finding.explained_by != 0)
       text +=

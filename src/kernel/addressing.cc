@@ -22,13 +22,11 @@ bool has(const std::vector<Value>& list, const Value& value) {
   return std::ranges::find(list, value) != list.end();
 }
 
-bool is_group(const MacAddress& mac) { return (mac[0] & 1) != 0; }
-
 // A bridge drops a frame from a group or from nobody. On the loopback, both addresses are zeros.
 bool has_right_macs(const Ends& ends, const Record& record, Bytes frame) {
   const auto to = load<MacAddress>(frame.data());
   const auto from = load<MacAddress>(&frame[packet::kLinkAddressSize]);
-  if (is_group(from) || (from == MacAddress() && to != from)) return false;
+  if (packet::is_group(from[0]) || (from == MacAddress() && to != from)) return false;
   return ends.macs.empty() ? (record.flags & Record::kForHost) != 0 : has(ends.macs, to);
 }
 
@@ -57,9 +55,9 @@ uint8_t ecn_of(const Parsed& packet) {
 bool reaches_plainly(const Ends& ends, Bytes frame) {
   if (ends.macs.empty() || frame.size() < packet::kEthernetSize) return true;
   const auto to = load<MacAddress>(frame.data());
-  if (!is_group(to)) return has(ends.macs, to);
+  if (!packet::is_group(to[0])) return has(ends.macs, to);
   const Parsed packet = packet::parse(frame);
-  return packet.connection.family == 0 || packet::is_for_group(packet);
+  return packet.connection.family == 0 || packet::may_be_for_group(packet.connection);
 }
 
 bool reaches_by_tunnel(const Ends& ends, const Record& record, Bytes frame, const Parsed& outer) {

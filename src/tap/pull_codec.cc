@@ -147,7 +147,7 @@ void write_lapse(Writer& out, const Lapse& lapse, Nanos now) {
 Lapse read_lapse(Reader& in, Nanos now) {
   const uint64_t cause = in.fixed(1);
   Lapse lapse{.kind = static_cast<Lapse::Kind>(cause >> 1), .side = static_cast<Side>(cause & 1)};
-  if (lapse.kind > Lapse::Kind::kUnchecked) in.fail();
+  if (lapse.kind > Lapse::Kind::kMisaddressed) in.fail();
   lapse.to = read_time(in, now);
   lapse.from = read_time(in, lapse.to);
   lapse.packets = in.varint();

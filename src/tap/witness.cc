@@ -79,7 +79,19 @@ bool Witness::keeps_vlans(Bytes frame, Tag tag, bool may_retag, const Tied& tied
   return keeps;
 }
 
-void Witness::enter(Bytes frame, const packet::Digested& packet, Nanos time, Nanos handed) {
+bool Witness::watches_flags(uint64_t flags) {
+  if (flags != 0 && !known_.flags) [[unlikely]]
+    known_.flags = std::make_unique<FlagsWatch>();
+  return known_.flags != nullptr;
+}
+
+// A function that may send can give any to a packet of its own, and so to any packet.
+bool Witness::keeps_flags(uint64_t flags, const Tied& tied) const {
+  return !known_.flags || settings_.may_send ||
+         std::ranges::all_of(tied.entered, [&](Digest each) { return known_.flags->admits(each, flags); });
+}
+
+void Witness::enter(Bytes frame, const packet::Digested& packet, Nanos time, Nanos handed, uint64_t flags) {
   Digest family = 0;
   if (known_.ties) [[unlikely]] {
     known_.ties->stalled_until(handed > time + kLeastStall ? handed : logs_.lapses().last_stall_end());
@@ -92,6 +104,8 @@ void Witness::enter(Bytes frame, const packet::Digested& packet, Nanos time, Nan
     extras().add_chatter(frame, time);
   if (watches_vlans(frame, time)) [[unlikely]]
     known_.vlans->enter(frame, packet.digest, time);
+  if (watches_flags(flags)) [[unlikely]]
+    known_.flags->enter(packet.digest, flags, time);
   if (lister_) return lister_->enter(packet, family, time);
   ++inside_;
   inside_sum_ += packet.digest;
@@ -99,10 +113,12 @@ void Witness::enter(Bytes frame, const packet::Digested& packet, Nanos time, Nan
   if (family != 0) in_.tie({.kind = TieKind::kSame, .family = family});
 }
 
-void Witness::leave(Bytes frame, const packet::Digested& packet, Nanos time) {
+void Witness::leave(Bytes frame, const packet::Digested& packet, Nanos time, uint64_t flags) {
   out_.add(packet, time);
-  if (watches_vlans(frame, time) || known_.ties || packet.has_trailer || tells_chatter(packet)) [[unlikely]] {
-    leave_with_care(frame, packet, time);
+  const bool has_flags = watches_flags(flags);
+  if (watches_vlans(frame, time) || has_flags || known_.ties || packet.has_trailer || tells_chatter(packet))
+      [[unlikely]] {
+    leave_with_care(frame, packet, time, flags);
   } else {
     tick_off(packet.digest, time);
   }
@@ -110,7 +126,7 @@ void Witness::leave(Bytes frame, const packet::Digested& packet, Nanos time) {
   if (lister_) lister_->log_due(time);
 }
 
-void Witness::leave_with_care(Bytes frame, const packet::Digested& packet, Nanos time) {
+void Witness::leave_with_care(Bytes frame, const packet::Digested& packet, Nanos time, uint64_t flags) {
   Tied tied{.entered = {packet.digest}};
   if (known_.ties) {
     tell_ties_of_lapses();
@@ -129,26 +145,38 @@ void Witness::leave_with_care(Bytes frame, const packet::Digested& packet, Nanos
   }
   for (const Digest digest : tied.entered) tick_off(digest, time);
   for (const Edit& edit : tied.edits) out_.tie(edit);
-  if (!keeps_vlans(frame, packet.tag, (allowed & kRetag) != 0, tied, time) || tied.untied > 0)
+  const bool may_retag = (allowed & kRetag) != 0;
+  if (!keeps_vlans(frame, packet.tag, may_retag, tied, time) || !(may_retag || keeps_flags(flags, tied)) ||
+      tied.untied > 0)
     logs_.lapses().add({Lapse::Kind::kUnchecked, Side::kOut, time, time, tied.untied, settings_.chain});
 }
 
 void Witness::see_unselected(Side side, Bytes frame, const packet::Digested& packet, Nanos time) {
-  if ((known_.allowed & kReject) == 0) return;
+  if ((known_.allowed & (kReject | kRewrites)) == 0) return;
   if (!known_.unselected)
     known_.unselected = std::make_unique<WitnessTies>(settings_.key, known_.allowed, kLongAgo);
   if (side == Side::kIn) {
     known_.unselected->enter(frame, packet, time, packet.denied);
-  } else {
-    known_.unselected->leave(frame, packet, time);
+    return;
   }
+  const Tied own = known_.unselected->leave(frame, packet, time);
+  if ((known_.allowed & kRewrites) == 0 || (!own.is_unknown && own.untied == 0)) return;
+  // A packet that the function has moved out of the selection goes on unchecked, and will seem lost.
+  const Tied selected = known_.ties->leave(frame, packet, time);
+  const auto moved = std::ranges::count(selected.edits, TieKind::kChanged, &Edit::kind) + selected.untied;
+  if (moved > 0)
+    logs_.lapses().add(
+        {Lapse::Kind::kUnchecked, Side::kOut, time, time, static_cast<uint64_t>(moved), settings_.chain});
 }
 
-// Only an answer, sure or doubtful, stands for no packet that entered.
+// Only an answer, sure or doubtful, stands for no packet that entered. One that the function has moved into
+// the selection came unchecked.
 void Witness::tie_to_unselected(Bytes frame, const packet::Digested& packet, Tied& tied, Nanos time) const {
   const Tied other = known_.unselected->leave(frame, packet, time);
-  if (other.untied > 0 || other.edits.size() != 1) return;
+  if (other.untied > 0 || other.edits.empty()) return;
   const TieKind kind = other.edits.front().kind;
+  if (kind == TieKind::kChanged || kind == TieKind::kPiece) tied = {.edits = {{TieKind::kForgotten}}};
+  if (other.edits.size() > 1) return;
   if (kind == TieKind::kAnswer || kind == TieKind::kForgotten) tied = {.edits = {{kind}}};
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tap/absence_lister.h"
+#include "tap/flags_watch.h"
 #include "tap/logs.h"
 #include "tap/recent_extras.h"
 #include "tap/vlan_watch.h"
@@ -36,6 +37,7 @@ class Witness {
     std::unique_ptr<WitnessTies> ties;
     std::unique_ptr<WitnessTies> unselected;  // Of the packets that the chain leaves out.
     std::unique_ptr<VlanWatch> vlans;
+    std::unique_ptr<FlagsWatch> flags;
     bool has_passed = false;  // Some frame has left the function.
     std::unique_ptr<RecentExtras> extras;
     // What entered while the function had one of these may leave with its use until then.
@@ -54,9 +56,12 @@ class Witness {
 
   // Times never fall on either side, and a packet enters before it leaves. `frame` is the Ethernet frame, and
   // need not last. An inline tap gives the time at which it hands the packet to the function, too.
-  void enter(Bytes frame, const packet::Digested& packet, Nanos time, Nanos handed = kLongAgo);
-  void leave(Bytes frame, const packet::Digested& packet, Nanos time);
-  // Such a packet is not logged. But the function may reject it, and the chain may select the answer.
+  // `flags` are those of its VXLAN header, if it has one on both sides.
+  void enter(Bytes frame, const packet::Digested& packet, Nanos time, Nanos handed = kLongAgo,
+             uint64_t flags = 0);
+  void leave(Bytes frame, const packet::Digested& packet, Nanos time, uint64_t flags = 0);
+  // Such a packet is not logged. But the function may reject it, and the chain may select the answer. Or it
+  // may translate a packet into or out of the selection.
   void see_unselected(Side side, Bytes frame, const packet::Digested& packet, Nanos time);
 
   // As for a Log, before a packet enters or leaves.
@@ -85,7 +90,10 @@ class Witness {
   bool watches_vlans(Bytes frame, Nanos time);
   bool keeps_vlans(Bytes frame, Tag tag, bool may_retag, const Tied& tied, Nanos time);
 
-  void leave_with_care(Bytes frame, const packet::Digested& packet, Nanos time);
+  bool watches_flags(uint64_t flags);
+  bool keeps_flags(uint64_t flags, const Tied& tied) const;
+
+  void leave_with_care(Bytes frame, const packet::Digested& packet, Nanos time, uint64_t flags);
   void tell_ties_of_lapses();
   void tie_to_unselected(Bytes frame, const packet::Digested& packet, Tied& tied, Nanos time) const;
   void weigh_trailer(Bytes frame, Permissions allowed, Tied& tied, Nanos time);

@@ -28,6 +28,7 @@ struct WitnessTap::WitnessChain : Chain {
                      instances.size()];
   }
 
+  bool passes_vxlan = false;  // Its packets have a VXLAN header of their own on both sides.
   Witness::Knowledge known;
   std::map<uint8_t, Witness> more;  // By leg.
   Witness witness;                  // Of the first.
@@ -47,6 +48,9 @@ std::unique_ptr<Tap::Chain> WitnessTap::begin(const pb::Chain& settings, const K
   }
   auto chain =
       std::make_unique<WitnessChain>(settings, key, own, logs(), now, std::exchange(handed_over_, {}));
+  const auto is_vxlan = [](const Point& point) { return point.port != 0 && !point.ends.geneve; };
+  chain->passes_vxlan =
+      std::ranges::all_of(place.points[0], is_vxlan) && std::ranges::all_of(place.points[1], is_vxlan);
   for (const std::string& address : place.instances)
     chain->instances.push_back(outlet().route(Side::kIn, address));
   return chain;
@@ -61,10 +65,11 @@ void WitnessTap::handle(Side side, std::span<const Arrival> arrivals, Nanos now)
       side, arrivals, [&](WitnessChain& chain, const Arrival& arrival, const auto& packet) {
         const Bytes frame = arrival.datagram.subspan(packet::kVxlanSize);
         Witness& witness = chain.witness_of(packet);
+        const uint64_t flags = chain.passes_vxlan ? packet::vxlan_flags(arrival.datagram) : 0;
         if (side == Side::kIn) {
-          witness.enter(frame, packet, loggable(arrival.time), watching() ? kLongAgo : now);
+          witness.enter(frame, packet, loggable(arrival.time), watching() ? kLongAgo : now, flags);
         } else {
-          witness.leave(frame, packet, loggable(arrival.time));
+          witness.leave(frame, packet, loggable(arrival.time), flags);
         }
         send(chain, side == Side::kIn ? chain.instance_for(packet.connection) : chain.next, arrival.datagram);
       });

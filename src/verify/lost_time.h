@@ -73,6 +73,7 @@ class LostTime {
     Nanos from;  // On the timeline.
     Nanos to;
     Reason reason;
+    uint64_t packets = 0;  // That are in no block, if they were counted.
   };
 
   struct Gap {

@@ -194,7 +194,7 @@ Notes Notes::read(Reader& in) {
     notes.blocked_[function] = in.varint();
   }
   if ((parts & kDoubt) != 0) {
-    notes.reason_ = read_enum(in, Reason::kUncheckedChange);
+    notes.reason_ = read_enum(in, Reason::kMisaddressed);
     notes.where_ = read_place(in);
   }
   if ((parts & kCounts) == 0) return notes;

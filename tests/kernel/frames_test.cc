@@ -143,6 +143,26 @@ TEST_F(FramesTest, ADatagramThatTheCardWillGiveAWrongChecksumIsAstray) {
   }
 }
 
+TEST_F(FramesTest, P13_P14_APointsOwnVniReplacesNothingElseOfTheHeader) {
+  ends = parse_point("a:rx:4789 vni 5 from 192.0.2.8 to 192.0.2.9")->ends;
+  Packet frame = in_tunnel(numbered_frame(1));
+  const size_t header = kTransport + packet::kUdpSize;
+  packet::store_be32(&frame[header], 0x8800004d);  // The group policy 77.
+  packet::store_be16(&frame[kTransport + 6], 0);
+  Record record{.flags = Record::kForHost, .form = Record::kTunnel};
+  record.size = frame.size();
+  packet::write_vxlan(record.vxlan, 100);
+  Packet room(sizeof record);
+  packet::store(room.data(), record);
+  room.insert(room.end(), frame.begin(), frame.end());
+  std::vector<tap::Arrival> arrivals;
+  frames.read(Frames::Entry::in(room), ends, 0, arrivals);
+  ASSERT_THAT(arrivals, SizeIs(1));
+  EXPECT_FALSE(arrivals[0].astray);
+  EXPECT_EQ(packet::read_vxlan(arrivals[0].datagram), 100);
+  EXPECT_EQ(packet::load_be32(arrivals[0].datagram.data()), 0x8800004d);
+}
+
 TEST_F(FramesTest, AMergedDatagramWithSpoiltOuterHeadersIsLoggedAstray) {
   name_the_ends();
   const Packet frame = unfinished(in_tunnel(unfinished(stream_frame(0, 2000, 1))));

@@ -50,6 +50,8 @@ TEST(LinkTalk, IsOnlyWhatALinkCannotUseAgainstTheTenant) {
       {"MLD", typed(kIcmp6, "ff02::16", 1, 143), "pr"},
       {"its type, to a host", typed(kIcmp6, "2001:db8::2", 64, 143), ""},
       {"ARP", not_ip("ffffffffffff0200000000010806"), "r"},
+      {"P5: RARP, after a migration", not_ip("ffffffffffff0200000000018035"), "r"},
+      {"RARP with a load", not_ip("ffffffffffff0200000000018035", 200), ""},
       {"ARP with a load", not_ip("ffffffffffff0200000000010806", 200), ""},
       {"neighbour solicitation", typed(kIcmp6, "ff02::1:ff00:2", 255, 135), "r"},
       {"neighbour advertisement", typed(kIcmp6, "2001:db8::2", 255, 136), "r"},

@@ -22,6 +22,7 @@ bool Gaps::concerns(decide::Source source, const tap::Lapse& lapse) const {
 
 void Gaps::add(decide::Source source, const tap::Lapse& lapse, Nanos offset, Nanos error) {
   using enum tap::Lapse::Kind;
+  if (lapse.kind == kMisaddressed) return;
   const Bounds time{lapse.from + offset - error, lapse.to + offset + error};
   if (tap::is_boundless(lapse))
     return add_blind(source, time, lapse.kind == kRemoved ? Reason::kSettingsChanged : Reason::kTapBlind);

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "base/stages.h"
+#include "kernel/addressing.h"
 #include "lab/rig/audit.h"
 #include "lab/rig/sim_chain.h"
 #include "lab/rig/sim_tap.h"
@@ -184,8 +186,8 @@ class PlayedChain {
   void arrive(size_t point, const Datagram& datagram) {
     const tap::Side side = point > 0 && point % 2 == 0 ? tap::Side::kOut : tap::Side::kIn;
     SimTap* program = tap((point + 1) / 2).program<SimTap>();
-    if ((point + 1) / 2 == kFirewall && chain_.functions(0).witness().points_size() > 0) {
-      if (program != nullptr) watch(program->tap(), side, datagram);
+    if (in_kernel(settings_at((point + 1) / 2))) {
+      if (program != nullptr) watch((point + 1) / 2, side, datagram);
       leave(point, datagram);
     } else if (program != nullptr) {
       if (program->has_room(side)) program->receive(side, datagram);
@@ -194,9 +196,14 @@ class PlayedChain {
     }
   }
 
-  void watch(tap::Tap& witness, tap::Side side, const Datagram& datagram) {
-    const tap::Arrival arrival{datagram, tap(kFirewall).now()};
-    if (!misses()) return witness.watch(side, {&arrival, 1}, arrival.time);
+  const pb::Tap& settings_at(size_t place) const { return *taps_at(chain_, static_cast<int>(place)).front(); }
+
+  void watch(size_t place, tap::Side side, const Datagram& datagram) {
+    tap::Tap& witness = tap(place).program<SimTap>()->tap();
+    const Ends ends = side == tap::Side::kIn ? parse_point(settings_at(place).points(0))->ends : Ends();
+    const tap::Arrival arrival{datagram, tap(place).now(),
+                               !kernel::reaches_plainly(ends, Bytes(datagram).subspan(packet::kVxlanSize))};
+    if (place != kFirewall || !misses()) return witness.watch(side, {&arrival, 1}, arrival.time);
     const bool may_answer = side == tap::Side::kIn && (permissions_of(chain_.functions(0)) & kReject) != 0;
     witness.add_lapse(
         {tap::Lapse::Kind::kUnlogged, side, arrival.time, arrival.time, may_answer ? 2U : 1U, 1});

@@ -1,0 +1,38 @@
+#include "tap/receivers.h"
+
+#include "base/stages.h"
+
+namespace cw::tap {
+namespace {
+
+std::vector<MacAddress> addresses_at(const pb::Chain& settings, int stage, bool back) {
+  std::vector<MacAddress> addresses;
+  for (const pb::Tap* tap : taps_at(settings, stage)) {
+    for (const std::string& text : tap->points()) {
+      if (const Point point = *parse_point(text); point.back == back && leads_to_router(point))
+        std::ranges::copy(point.ends.macs, std::back_inserter(addresses));
+    }
+  }
+  return addresses;
+}
+
+}  // namespace
+
+std::unique_ptr<Receivers> Receivers::of(const pb::Chain& settings, int stage) {
+  const int exit = exit_stage(settings);
+  if (addresses_at(settings, exit, false).empty()) return nullptr;
+  auto receivers = std::make_unique<Receivers>();
+  for (const bool back : {false, true}) {
+    const std::vector<MacAddress> own = addresses_at(settings, stage, back);
+    for (int other = 0; other <= exit; ++other) {
+      std::vector<MacAddress> theirs = addresses_at(settings, other, back);
+      receivers->has_ports_[back].push_back(std::erase(theirs, MacAddress()) > 0);
+      std::ranges::copy(theirs, std::back_inserter(receivers->all_));
+      const bool is_later = stage != exit && (other == exit || (back ? other < stage : other > stage));
+      receivers->is_bridge_[back] |= is_later && std::ranges::find_first_of(own, theirs) != own.end();
+    }
+  }
+  return receivers;
+}
+
+}  // namespace cw::tap

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+
+#include "base/point.h"
+#include "packet/sighting.h"
+#include "permit/recent_table.h"
+
+namespace cw::tap {
+
+// Who takes a chain's frames, if its plain points name their Ethernet addresses. A frame for one host that is
+// none of them is *misaddressed*. A switch may drop or flood it, and no receiver takes it.
+//
+// So both ends of a link leave such a frame out. A link that makes one of a good frame has dropped that, and
+// one that makes a good frame of it has injected that. A false answer to the sender's ARP would look the
+// same, so the sender's tap tells of it.
+class Receivers {
+ public:
+  // For a tap of this stage (base/stages.h). Null if the points name nobody.
+  static std::unique_ptr<Receivers> of(const pb::Chain& settings, int stage);
+
+  bool has(const MacAddress& to) const { return std::ranges::find(all_, to) != all_.end(); }
+
+  // Whether the settings give every address of that stage. A port's is known only to its own server.
+  bool knows(int stage, bool back) const { return !has_ports_[back][stage]; }
+
+  // Whether this tap's function has the address of a later stage, and so passes frames as they are addressed.
+  bool is_bridge(bool back) const { return is_bridge_[back]; }
+
+  // Where the next link's receivers are not known, only this shows that a bridge has passed such a frame.
+  void note_entered(Digest digest, const MacAddress& to, Nanos time) { entered_.put(digest, to, time); }
+  bool has_entered(Digest digest, const MacAddress& to) const {
+    const MacAddress* known = entered_.find(digest);
+    return known != nullptr && *known == to;
+  }
+
+ private:
+  static constexpr Nanos kMemory = 4 * kSecond;  // Longer than a function may hold a packet.
+
+  std::vector<MacAddress> all_;
+  std::array<std::vector<bool>, 2> has_ports_;
+  std::array<bool, 2> is_bridge_{};
+  packet::RecentTable<MacAddress> entered_{kMemory};
+};
+
+}  // namespace cw::tap

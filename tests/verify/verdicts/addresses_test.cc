@@ -1,0 +1,283 @@
+// What senders and switches do with Ethernet addresses, at points that name their receivers.
+#include "base/verdict_text.h"
+#include "lab/traffic/rewrite.h"
+#include "tests/verify/verdicts/played_chain.h"
+
+namespace cw::lab::addresses_test {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+using Datagram = PlayedChain::Datagram;
+
+constexpr uint8_t kNobody = 0x77;
+constexpr uint8_t kEveryone = 0xff;
+constexpr uint16_t kOddPort = 137;
+constexpr size_t kIds = 3;
+constexpr size_t kDpi = 5;
+
+Datagram changed(Datagram datagram, const std::function<Frame(const Frame&)>& change) {
+  const Frame frame = change({datagram.begin() + packet::kVxlanSize, datagram.end()});
+  datagram.resize(packet::kVxlanSize);
+  datagram.insert(datagram.end(), frame.begin(), frame.end());
+  return datagram;
+}
+
+Connection ends_of(const Datagram& datagram) {
+  return packet::parse(Bytes(datagram).subspan(packet::kVxlanSize)).connection;
+}
+
+Datagram with(const Datagram& datagram, const std::function<void(Connection&)>& edit) {
+  Connection ends = ends_of(datagram);
+  edit(ends);
+  return changed(datagram, [&](const Frame& frame) { return with_ends(frame, ends); });
+}
+
+Datagram to(uint8_t host, Datagram datagram) {
+  const MacAddress mac =
+      host == kEveryone ? MacAddress{255, 255, 255, 255, 255, 255} : MacAddress{2, 0, 0, 0, 0, host};
+  std::ranges::copy(mac, datagram.begin() + packet::kVxlanSize);
+  return datagram;
+}
+
+uint8_t host_of(const Datagram& datagram) { return datagram[packet::kVxlanSize + 5]; }
+bool is_odd(const Datagram& datagram) { return ends_of(datagram).dest_port == kOddPort; }
+
+// The firewall is router 1. The IDS is a bridge, the DPI is router 2, and host 3 is behind the exit.
+struct Routers : PlayedChain {
+  explicit Routers(const std::function<void(pb::Chain&)>& edit = [](pb::Chain&) {})
+      : PlayedChain(1, {}, [&](pb::Chain& chain) {
+          for (int stage = 1; const int host : {1, 2, 2, 3}) {
+            pb::Tap& tap = *mutable_taps_at(chain, stage++).front();
+            tap.add_points(fmt::format("in:tx mac 02:00:00:00:00:0{}", host));
+            if (host != 3) tap.add_return_points("out:rx");
+          }
+          edit(chain);
+        }) {
+    play = [this](size_t hop, const Datagram& datagram) {
+      if (odd && is_odd(datagram) && odd(hop, datagram)) return true;
+      if (hop != kFirewall && hop != kDpi) return false;
+      const uint8_t own = hop == kFirewall ? 1 : 2;
+      if (host_of(datagram) == own) deliver(hop, to(own + 1, datagram));
+      return true;
+    };
+    world.run_for(35 * kSecond);  // Until nothing can be from before the witnesses' start.
+  }
+
+  // Sends 2,000 ordinary packets, and `each` odd ones after every `gap` of them.
+  void run(const std::function<Datagram(Datagram)>& make_odd, uint32_t gap = 200, uint32_t each = 1) {
+    began = tap(0).steady_wall();
+    send(
+        [&](uint32_t nth) {
+          for (uint32_t count = 0; nth % gap == gap / 2 && count < each; ++count)
+            send(make_odd(packet(100'000 + nth * each + count, kOddPort)));
+          return to(1, packet(nth));
+        },
+        2 * kMillisecond, 4 * kSecond);
+  }
+
+  // The packets of unknown contents, by reason and place. Call findings() first.
+  Counts doubts() {
+    Counts counts;
+    for (const Verdict& verdict : saved().verdicts) {
+      if (verdict.outcome == Outcome::kUnverifiable && !verdict.intact && verdict.last_time >= began)
+        counts[fmt::format("{} {}", name_of(verdict.reason), verdict.where)] += verdict.packets;
+    }
+    return counts;
+  }
+
+  uint64_t sound_packets() {
+    uint64_t packets = 0;
+    for (const Verdict& verdict : saved().verdicts)
+      packets += verdict.outcome == Outcome::kClean || verdict.intact ? verdict.packets : 0;
+    return packets;
+  }
+
+  std::function<bool(size_t hop, const Datagram&)> odd;  // As `play`, for the odd packets.
+  Nanos began = 0;
+};
+
+Datagram to_nobody(Datagram datagram) { return to(kNobody, std::move(datagram)); }
+Datagram to_router(Datagram datagram) { return to(1, std::move(datagram)); }
+
+std::function<Datagram(Datagram)> broadcast_to(std::array<uint8_t, 4> address) {
+  return [=](const Datagram& datagram) {
+    return to(kEveryone,
+              with(datagram, [&](Connection& ends) { std::ranges::copy(address, ends.dest.begin()); }));
+  };
+}
+
+TEST(Addresses, P7_AStaleOneIsCountedWhetherTheSwitchDeliversDropsOrFloodsIt) {
+  for (const std::vector<size_t>& reached : {std::vector<size_t>{0}, {}, {0, 2, 4, 6}}) {
+    Routers chain;
+    chain.odd = [&](size_t hop, const Datagram& datagram) {
+      for (const size_t link : hop == 0 ? reached : std::vector<size_t>()) chain.deliver(link, datagram);
+      return hop == 0;
+    };
+    chain.run(to_nobody, 2, 20);
+    EXPECT_THAT(chain.findings(), IsEmpty());
+    EXPECT_THAT(chain.doubts(), ElementsAre(Pair("misaddressed tagger", 20'000)));
+    EXPECT_EQ(chain.sound_packets(), 2000);
+  }
+}
+
+TEST(Addresses, P7_AFloodOfThemHidesNoDropOnAnyHop) {
+  for (const auto& [harmed, where] :
+       {std::pair<size_t, std::string>{0, "drop tagger>firewall"}, {kIds, "drop ids"}}) {
+    Routers chain;
+    const auto honest = chain.play;
+    chain.play = [&](size_t hop, const Datagram& datagram) {
+      if (hop == 0 && is_odd(datagram)) chain.deliver(2, datagram);
+      return (hop == harmed && !is_odd(datagram) && PlayedChain::serial(datagram) == 900) ||
+             honest(hop, datagram);
+    };
+    chain.run(to_nobody, 2, 20);
+    EXPECT_THAT(chain.findings(), ElementsAre(Pair(where, 1)));
+  }
+}
+
+TEST(Addresses, P7_ALinkThatSpoilsOrMendsOneIsCaught) {
+  for (const auto& [link, host, is_sent_right, finding] :
+       {std::tuple<size_t, uint8_t, bool, std::string>{0, kNobody, true, "drop tagger>firewall"},
+        {6, kNobody, true, "drop dpi>exit"},
+        {0, kEveryone, true, "modify tagger>firewall"},
+        {6, kEveryone, true, "modify dpi>exit"},
+        {0, 1, false, "inject tagger>firewall"}}) {
+    Routers chain;
+    chain.odd = [&](size_t hop, const Datagram& datagram) {
+      if (hop == link) chain.deliver(hop, to(host, datagram));
+      return hop == link;
+    };
+    chain.run(is_sent_right ? to_router : to_nobody);
+    EXPECT_THAT(chain.findings(), ElementsAre(Pair(finding, 10)));
+  }
+}
+
+// A false answer to its ARP would look the same, so those packets are not vouched for, though it may drop.
+TEST(Addresses, P15_ARoutersStaleOneAccusesNoLinkBeforeOrBehindABridge) {
+  for (const auto& [router, name] :
+       {std::pair<size_t, std::string>{PlayedChain::kFirewall, "firewall"}, {kDpi, "dpi"}}) {
+    Routers chain;
+    chain.odd = [&](size_t hop, const Datagram& datagram) {
+      if (hop == router) chain.deliver(hop, to_nobody(datagram));
+      return hop == router;
+    };
+    chain.run(to_router, 1000);
+    EXPECT_THAT(chain.findings(), IsEmpty());
+    EXPECT_THAT(chain.doubts(), ElementsAre(testing::Key("unchecked_change " + name)));
+    EXPECT_EQ(chain.block_of(kOddPort, chain.began + kSecond).reason, Reason::kUncheckedChange);
+    EXPECT_GT(chain.sound_packets(), 1900);
+  }
+}
+
+TEST(Addresses, P6_ABroadcastToTheSubnetIsAPacketLikeAnyOther) {
+  Routers chain;
+  chain.run(broadcast_to({198, 18, 0, 255}));
+  EXPECT_THAT(chain.findings(), IsEmpty());
+  EXPECT_THAT(chain.doubts(), IsEmpty());
+  EXPECT_EQ(chain.sound_packets(), 2010);
+}
+
+TEST(Addresses, P6_APacketForOneHostInABroadcastFrameAccusesNobodyAndIsNoPolicyDrop) {
+  Routers chain;
+  chain.run([](Datagram datagram) { return to(kEveryone, std::move(datagram)); }, 1000);
+  EXPECT_THAT(chain.findings(), IsEmpty());
+  EXPECT_EQ(chain.block_of(kOddPort, chain.began + kSecond).reason, Reason::kUncheckedChange);
+  EXPECT_GT(chain.sound_packets(), 1900);
+}
+
+void flood_to_exit(Routers& chain) {
+  chain.odd = [&chain](size_t hop, const Datagram& datagram) {
+    if (hop == 0) chain.deliver(PlayedChain::kLastLink, datagram);
+    return false;
+  };
+}
+
+TEST(Addresses, P6_ASwitchMayFloodWhatWasSentToAGroup) {
+  for (const auto address :
+       {std::array<uint8_t, 4>{198, 18, 0, 255}, {255, 255, 255, 255}, {239, 255, 255, 250}}) {
+    Routers chain;
+    flood_to_exit(chain);
+    chain.run(broadcast_to(address));
+    EXPECT_THAT(chain.findings(), IsEmpty());
+    EXPECT_THAT(chain.doubts(), ElementsAre(testing::Key("misaddressed firewall,ids,dpi")));
+    for (const Verdict& verdict : chain.saved().verdicts)
+      EXPECT_TRUE(verdict.flow < kFirstOwnFlow || verdict.outcome == Outcome::kClean || verdict.intact);
+  }
+}
+
+TEST(Addresses, P6_ButMayNeitherForgeABroadcastNorMakeOneOfABlockedPacket) {
+  Routers forged;
+  forged.every(kSecond, 3 * kSecond, [&, nth = 0U]() mutable {
+    forged.deliver(PlayedChain::kLastLink,
+                   broadcast_to({255, 255, 255, 255})(PlayedChain::packet(++nth, 68)));
+  });
+  forged.run(to_router);
+  EXPECT_THAT(forged.findings(), ElementsAre(Pair("inject dpi>exit", 3)));
+
+  Routers led;
+  led.odd = [&](size_t hop, const Datagram& datagram) {
+    if (hop == 0) led.deliver(PlayedChain::kLastLink, to(kEveryone, datagram));
+    return hop == PlayedChain::kFirewall;
+  };
+  led.run(to_router);
+  EXPECT_THAT(led.findings(), ElementsAre(Pair("reroute firewall,ids,dpi", 10)));
+}
+
+TEST(Exceptions, P8_WhatANatMovesIntoOrOutOfTheSelectionIsUnchecked) {
+  constexpr uint16_t kExcepted = 67;
+  for (const auto& [enters, leaves] :
+       {std::pair<uint16_t, uint16_t>{kExcepted, kExcepted}, {kExcepted, 900}, {900, kExcepted}}) {
+    SCOPED_TRACE(fmt::format("{} to {}", enters, leaves));
+    Routers chain([](pb::Chain& settings) {
+      settings.add_select("not udp port 67-68");
+      settings.mutable_functions(0)->add_allow("nat");
+    });
+    const auto from = [](uint16_t port, const Datagram& datagram) {
+      return with(datagram, [=](Connection& ends) { ends.src_port = port; });
+    };
+    chain.odd = [&](size_t hop, const Datagram& datagram) {
+      const auto translate = [](Connection& ends) { ends.src = {203, 0, 113, 77}; };
+      if (hop == PlayedChain::kFirewall) chain.deliver(hop, to(2, with(from(leaves, datagram), translate)));
+      return hop == PlayedChain::kFirewall;
+    };
+    chain.run([&](const Datagram& datagram) { return to_router(from(enters, datagram)); }, 1000);
+    EXPECT_THAT(chain.findings(), IsEmpty());
+    EXPECT_GT(chain.sound_packets(), 1900);
+    if (enters == leaves) {
+      EXPECT_THAT(chain.doubts(), IsEmpty());
+    } else {
+      EXPECT_THAT(chain.doubts(), ElementsAre(testing::Key("unchecked_change firewall")));
+    }
+  }
+}
+
+TEST(VxlanFlags, P13_AFunctionThatChangesThemIsNotVouchedFor) {
+  const auto with_policy = [](Datagram datagram, uint8_t id) {
+    packet::store_be32(datagram.data(), id == 0 ? 0x08000000 : 0x88000000 | id);
+    return datagram;
+  };
+  for (const auto& [enters, leaves, may_retag, is_doubted] :
+       {std::tuple<uint8_t, uint8_t, bool, bool>{77, 77, false, false},
+        {77, 0, false, true},
+        {0, 77, false, true},
+        {77, 78, false, true},
+        {77, 78, true, false}}) {
+    PlayedChain chain(1, may_retag ? std::vector<std::string>{"retag"} : std::vector<std::string>());
+    chain.play = [&](size_t hop, const Datagram& datagram) {
+      const bool is_changed = hop == PlayedChain::kFirewall && PlayedChain::serial(datagram) == 700;
+      if (is_changed) chain.deliver(hop, with_policy(datagram, leaves));
+      return is_changed;
+    };
+    const Nanos sent = chain.tap(0).steady_wall() + 1400 * kMillisecond;
+    chain.send([&](uint32_t nth) { return with_policy(PlayedChain::packet(nth), enters); }, 2 * kMillisecond,
+               4 * kSecond);
+    EXPECT_THAT(chain.findings(), IsEmpty());
+    EXPECT_EQ(chain.block_of(20000, sent).reason == Reason::kUncheckedChange, is_doubted)
+        << int{enters} << int{leaves};
+  }
+}
+
+}  // namespace
+}  // namespace cw::lab::addresses_test
