@@ -138,10 +138,13 @@ check_tampering() {
   inside firewall ip neighbour add 10.200.1.9 lladdr 02:00:00:00:01:09 dev to-taps
   inside firewall ip route add default via 10.200.1.9 table 9
   inside firewall ip rule add ipproto udp dport 6096 table 9
-  for port in 6091 6092 6093 6094 6095 6096; do
+  for port in 6091 6092 6093 6094 6095; do
     provoke $port
     await "the verdict on port $port" is_told $port
   done
+  expect "unchecked packets so far" "$(unchecked)" 0
+  provoke 6096
+  await "the doubt about a misaddressed packet" is_doubted
   inside taps ip address add "$client" dev lo
   inside taps ip route add 198.51.100.10 via 10.200.1.2 src "$client"
   inside taps bash -c 'echo forged >/dev/udp/198.51.100.10/6098'
@@ -152,9 +155,12 @@ check_tampering() {
   expect "a way around" "$(found 6093)" "reroute router"
   expect "a drop in a router" "$(found 6094)" "drop router"
   expect "a payload byte, in a router" "$(found 6095)" "modify router"
-  expect "a false answer to ARP" "$(found 6096)" "modify firewall>ips"
+  expect "a false answer to ARP, or a stale entry" "$(found 6096)" ""
   expect "a forged packet" "$(found 6098)" "inject router>exit"
 }
+
+unchecked() { packets '.reason == "unchecked_change" and .where == "firewall"'; }
+is_doubted() { pings 300 && read_verdicts && (($(unchecked) > 0)); }
 
 provoke() { send "$1" "hello $1"; }
 

@@ -37,4 +37,13 @@ bool is_routed_to(const pb::Chain& chain, int stage) {
   return stage == exit_stage(chain) ? chain.exit_routed() : stage > 0 && chain.functions(stage - 1).routed();
 }
 
+bool is_switched_to(const pb::Chain& chain, int stage) {
+  return stage == exit_stage(chain) ? chain.exit_switched()
+                                    : stage > 0 && chain.functions(stage - 1).switched();
+}
+
+bool has_switched_link(const pb::Chain& chain) {
+  return chain.exit_switched() || std::ranges::any_of(chain.functions(), &pb::Function::switched);
+}
+
 }  // namespace cw

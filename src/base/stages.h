@@ -30,4 +30,8 @@ std::vector<const pb::Tap*> taps_of(const pb::Chain& chain);
 // Whether the link that leads to this stage may lower the TTL and set Ethernet addresses.
 bool is_routed_to(const pb::Chain& chain, int stage);
 
+// Whether it is declared to drop and copy packets as a switch does. On the way back it leaves this stage.
+bool is_switched_to(const pb::Chain& chain, int stage);
+bool has_switched_link(const pb::Chain& chain);
+
 }  // namespace cw

@@ -68,6 +68,9 @@ struct Finding {
   bool operator==(const Finding&) const = default;
 };
 
+// Such a finding is still told, but is minor.
+inline bool is_labelled(const Finding& finding) { return finding.congestion || finding.switched; }
+
 inline constexpr size_t kMaxFindings = 256;
 
 // The packets at one end of a block that functions kept, while none of its others passed.

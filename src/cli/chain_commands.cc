@@ -20,6 +20,7 @@ struct NewChain {
   std::vector<std::string> may_drop;
   std::vector<std::string> may_send;
   std::vector<std::string> routed;
+  std::vector<std::string> switched;
   std::vector<std::string> allow;
   std::vector<std::string> enters;
   std::vector<std::string> leaves;
@@ -65,8 +66,9 @@ Status add_functions(const NewChain& flags, pb::ChainSpec& spec) {
     function.set_may_drop(std::ranges::count(flags.may_drop, function.name()) > 0);
     function.set_may_send(std::ranges::count(flags.may_send, function.name()) > 0);
     function.set_routed(std::ranges::count(flags.routed, function.name()) > 0);
+    function.set_switched(std::ranges::count(flags.switched, function.name()) > 0);
   }
-  for (const auto* names : {&flags.may_drop, &flags.may_send, &flags.routed}) {
+  for (const auto* names : {&flags.may_drop, &flags.may_send, &flags.routed, &flags.switched}) {
     for (const std::string& name : *names) {
       if (const auto function = function_named(spec, name); !function) return function.error();
     }
@@ -143,6 +145,10 @@ void add_add(CLI::App& command) {
       ->allow_extra_args(false);
   command.add_flag_callback(
       "--exit-routed", [&spec] { spec.set_exit_routed(true); }, "Packets reach the exit through a router");
+  command.add_option("--switched", flags->switched, "A function behind a switch that has rules of its own")
+      ->allow_extra_args(false);
+  command.add_flag_callback(
+      "--exit-switched", [&spec] { spec.set_exit_switched(true); }, "The exit is behind such a switch");
   command.add_flag_callback(
       "--staged", [&spec] { spec.set_staged(true); },
       "Only the operator sees it, until it is added without this");
@@ -286,6 +292,9 @@ void add_insert_function(CLI::App& command) {
       "--may-send", [function] { function->set_may_send(true); }, "It may send packets of its own");
   command.add_flag_callback(
       "--routed", [function] { function->set_routed(true); }, "Packets reach it through a router");
+  command.add_flag_callback(
+      "--switched", [function] { function->set_switched(true); },
+      "It is behind a switch that has rules of its own");
   add_list_option(command, "--allow", function->mutable_allow(),
                   "WHAT[,WHAT]: it may do nat, normalize, reject, link_talk, trailer, retag or flush; with a "
                   "selector also drop or send")

@@ -208,6 +208,10 @@ void go_live(Edit edit, const pb::ChainRecord& staged, pb::Chain chain) {
 
 Status apply_specs(Edit edit, const pb::ApplySpecs& specs) {
   if (Status checked = check_specs(specs); !checked) return checked;
+  for (const pb::ChainSpec& chain : specs.chains()) {
+    const Status fixed = check_fixed_selection(chain, !edit.is_under(kEditionOfExceptions));
+    if (!fixed) return about_chain(chain, fixed.error());
+  }
   for (const pb::NodeSpec& node : specs.nodes()) {
     if (Status own = check_enrolment(edit, node); !own) return own;
   }

@@ -97,6 +97,8 @@ void describe_stage(const pb::Chain& before, int old_stage, const pb::Chain& aft
   const std::string title = stage_title(after, stage);
   if (const bool routed = is_routed_to(after, stage); routed != is_routed_to(before, old_stage))
     changes.push_back(fmt::format("the link to {} is {} routed", title, routed ? "now" : "no longer"));
+  if (const bool switched = is_switched_to(after, stage); switched != is_switched_to(before, old_stage))
+    changes.push_back(fmt::format("the link to {} is {} switched", title, switched ? "now" : "no longer"));
   std::vector<const pb::Tap*> gone = taps_at(before, old_stage);
   if (!std::ranges::equal(gone.front()->queues(), taps_at(after, stage).front()->queues()))
     changes.push_back(fmt::format("the queues that are declared behind {} changed", title));
@@ -207,6 +209,7 @@ Result<pb::Chain> resolve(const pb::ChainSpec& spec, const FindNode& find_node) 
   chain.set_new_dscp(spec.new_dscp());
   chain.set_new_padding(spec.new_padding());
   chain.set_exit_routed(spec.exit_routed());
+  chain.set_exit_switched(spec.exit_switched());
   chain.set_staged(spec.staged());
   *chain.mutable_select() = spec.select();
 
@@ -225,6 +228,7 @@ Result<pb::Chain> resolve(const pb::ChainSpec& spec, const FindNode& find_node) 
     *function.mutable_instances() = wanted.instances();
     set_allowances(wanted, function);
     function.set_routed(wanted.routed());
+    function.set_switched(wanted.switched());
     *function.mutable_select() = wanted.select();
     function.set_mirror(wanted.mirror());
     resolve_next(pb::NodeSpec::WITNESS, function.mutable_witness(), function.mutable_more_witnesses());
@@ -273,6 +277,7 @@ pb::ChainSpec spec_of(const pb::Chain& chain) {
   spec.set_new_dscp(chain.new_dscp());
   spec.set_new_padding(chain.new_padding());
   spec.set_exit_routed(chain.exit_routed());
+  spec.set_exit_switched(chain.exit_switched());
   spec.set_staged(chain.staged());
   *spec.mutable_queues() = chain.tagger().queues();
   *spec.mutable_select() = chain.select();
@@ -292,6 +297,7 @@ pb::ChainSpec spec_of(const pb::Chain& chain) {
     *added.mutable_allow() = function.allow();
     *added.mutable_instances() = function.instances();
     added.set_routed(function.routed());
+    added.set_switched(function.switched());
     *added.mutable_select() = function.select();
     *added.mutable_queues() = function.witness().queues();
     added.set_mirror(function.mirror());

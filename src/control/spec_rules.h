@@ -24,6 +24,9 @@ Status check_name(std::string_view what, std::string_view name, size_t most_byte
 Status check_specs(const pb::ApplySpecs& specs);
 Status check_chain(const pb::ChainSpec& chain);
 
+// No function may change whether a packet fits a selector of the chain's. Those are well formed.
+Status check_fixed_selection(const pb::ChainSpec& chain, bool with_exceptions);
+
 // The part of check_chain that concerns one tap of a stage (base/stages.h).
 Status check_instance(const pb::ChainSpec& chain, int stage, const pb::InstanceSpec& instance);
 

@@ -31,8 +31,10 @@ constexpr uint8_t kMixed = 0x04;            // Nothing follows for it.
 constexpr uint8_t kHasExplanations = 0x08;  // Each finding ends with a byte that has all its `explained_by`.
 constexpr uint8_t kHasService = 0x10;
 constexpr uint8_t kHasWaits = 0x20;
-constexpr uint8_t kHasCongestion = 0x40;  // A byte for each finding follows the findings.
-constexpr uint8_t kDatesUnknown = 0x80;   // Nothing follows for it.
+constexpr uint8_t kHasLabels = 0x40;  // A byte for each finding follows the findings.
+constexpr uint8_t kLabelCongestion = 1;
+constexpr uint8_t kLabelSwitched = 2;
+constexpr uint8_t kDatesUnknown = 0x80;  // Nothing follows for it.
 
 // The byte that holds a reason holds these too.
 constexpr uint8_t kReasonMask = 0x1f;
@@ -57,7 +59,7 @@ uint8_t rarer_parts_of(const Verdict& verdict) {
   return (verdict.trailers != 0 ? kHasTrailers : 0) | (verdict.link_talk != 0 ? kHasLinkTalk : 0) |
          (verdict.mixed ? kMixed : 0) | (verdict.service != 0 ? kHasService : 0) |
          (verdict.waits != Waits() ? kHasWaits : 0) | (verdict.dates_unknown ? kDatesUnknown : 0) |
-         (std::ranges::any_of(verdict.findings, &Finding::congestion) ? kHasCongestion : 0) |
+         (std::ranges::any_of(verdict.findings, is_labelled) ? kHasLabels : 0) |
          (std::ranges::any_of(verdict.findings, needs_room) ? kHasExplanations : 0);
 }
 
@@ -194,8 +196,9 @@ void PageWriter::add(const Verdict& verdict) {
   if ((flags & kHasConnection) != 0) write(out, *verdict.connection);
   if ((flags & kHasFindings) != 0)
     write_findings(out, verdict.findings, (rarer_parts_of(verdict) & kHasExplanations) != 0);
-  if (std::ranges::any_of(verdict.findings, &Finding::congestion)) {
-    for (const Finding& finding : verdict.findings) out.fixed(finding.congestion ? 1 : 0, 1);
+  if (std::ranges::any_of(verdict.findings, is_labelled)) {
+    for (const Finding& finding : verdict.findings)
+      out.fixed((finding.congestion ? kLabelCongestion : 0) | (finding.switched ? kLabelSwitched : 0), 1);
   }
   context_ = {verdict.log,
               verdict.flow,
@@ -309,8 +312,11 @@ bool PageReader::next(Verdict& verdict) {
   if ((flags & kHasConnection) != 0) verdict.connection = read_connection(in_);
   verdict.findings.clear();
   if ((flags & kHasFindings) != 0) read_findings(verdict.findings, (rarer & kHasExplanations) != 0);
-  for (Finding& finding : verdict.findings)
-    finding.congestion = (rarer & kHasCongestion) != 0 && in_.fixed(1) != 0;
+  for (Finding& finding : verdict.findings) {
+    const uint64_t labels = (rarer & kHasLabels) != 0 ? in_.fixed(1) : 0;
+    finding.congestion = (labels & kLabelCongestion) != 0;
+    finding.switched = (labels & kLabelSwitched) != 0;
+  }
   return in_.ok();
 }
 

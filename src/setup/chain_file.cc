@@ -50,6 +50,7 @@ void read_function(io::TomlReader& table, pb::ChainSpec& chain) {
   pb::FunctionSpec& function = *chain.add_functions();
   function.set_name(table.required_text("name"));
   function.set_routed(table.flag("routed").value_or(false));
+  function.set_switched(table.flag("switched").value_or(false));
   function.set_mirror(table.flag("mirror").value_or(false));
   read_selectors(table, *function.mutable_select());
   read_instances(table, "witnesses", chain, chain.functions_size(), *function.mutable_witnesses());
@@ -93,6 +94,7 @@ pb::ChainSpec read_chain(io::TomlReader& table) {
   chain.set_new_dscp(table.flag("new_dscp").value_or(false));
   chain.set_new_padding(table.flag("new_padding").value_or(false));
   chain.set_exit_routed(table.flag("exit_routed").value_or(false));
+  chain.set_exit_switched(table.flag("exit_switched").value_or(false));
   chain.set_exit_via(table.text("exit_via").value_or(""));
   for (std::string& name : table.texts("queues")) chain.add_queues(std::move(name));
   for (std::string& point : table.texts("tagger_at")) chain.add_tagger_at(std::move(point));
@@ -150,6 +152,7 @@ void write_chain(std::string& out, const pb::ChainSpec& chain) {
   write_texts(out, "exit_at", chain.exit_at());
   write_instances(out, "exits", chain.exits());
   if (chain.exit_routed()) out += "exit_routed = true\n";
+  if (chain.exit_switched()) out += "exit_switched = true\n";
   if (chain.new_fragment_ids()) out += "new_fragment_ids = true\n";
   if (chain.new_dscp()) out += "new_dscp = true\n";
   if (chain.new_padding()) out += "new_padding = true\n";
@@ -179,6 +182,7 @@ void write_chain(std::string& out, const pb::ChainSpec& chain) {
     write_texts(out, "select", function.select());
     if (function.mirror()) out += "mirror = true\n";
     if (function.routed()) out += "routed = true\n";
+    if (function.switched()) out += "switched = true\n";
   }
 }
 

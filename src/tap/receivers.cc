@@ -26,7 +26,7 @@ std::unique_ptr<Receivers> Receivers::of(const pb::Chain& settings, int stage) {
     const std::vector<MacAddress> own = addresses_at(settings, stage, back);
     for (int other = 0; other <= exit; ++other) {
       std::vector<MacAddress> theirs = addresses_at(settings, other, back);
-      receivers->has_ports_[back].push_back(std::erase(theirs, MacAddress()) > 0);
+      receivers->has_ports_[back].push_back(std::erase(theirs, kOwnMac) > 0);
       std::ranges::copy(theirs, std::back_inserter(receivers->all_));
       const bool is_later = stage != exit && (other == exit || (back ? other < stage : other > stage));
       receivers->is_bridge_[back] |= is_later && std::ranges::find_first_of(own, theirs) != own.end();

@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 
+#include "base/stages.h"
 #include "verify/mac_reader.h"
 #include "verify/recover/recovery.h"
 #include "verify/round.h"
@@ -25,6 +26,7 @@ class Assembler {
   // It is for the tagger that `chain` lists first. `own_tag` is as in a recover::Recovery.
   Assembler(const pb::Chain& chain, FoldBoard* folds, std::function<Tag(Tag)> own_tag = std::identity())
       : source_{0, static_cast<uint8_t>(chain.tagger().instance())},
+        counts_connections_(has_switched_link(chain)),
         macs_(chain, folds),
         own_tag_(std::move(own_tag)) {}
 
@@ -103,6 +105,7 @@ class Assembler {
   void survey();
 
   decide::Source source_;
+  bool counts_connections_;
   MacReader macs_;
   std::function<Tag(Tag)> own_tag_;
   LogId log_ = 0;

@@ -11,6 +11,7 @@ struct Entry {
     Mark mark;
     Strays strays;
     FoldBoard* folds = nullptr;
+    ExitCopies& copies;
   };
 
   // `tagger` is its source's index.

@@ -11,6 +11,7 @@ namespace {
 // A finding's flags.
 constexpr uint8_t kHasConnection = 1;
 constexpr uint8_t kIsCongestion = 2;
+constexpr uint8_t kIsSwitched = 4;
 
 enum NotePart : uint8_t { kNotedFindings = 1, kBlocked = 2, kDoubt = 4, kHarmed = 8, kCounts = 16 };
 
@@ -45,7 +46,9 @@ void write_finding(Writer& out, const Finding& finding) {
   out.fixed(static_cast<uint8_t>(finding.kind), 1);
   out.varint(finding.packets);
   out.text(finding.where);
-  out.fixed((finding.connection ? kHasConnection : 0) | (finding.congestion ? kIsCongestion : 0), 1);
+  out.fixed((finding.connection ? kHasConnection : 0) | (finding.congestion ? kIsCongestion : 0) |
+                (finding.switched ? kIsSwitched : 0),
+            1);
   if (finding.connection) write(out, *finding.connection);
   out.fixed(finding.explained_by, 1);
   out.varint(finding.sequels);
@@ -60,6 +63,7 @@ Finding read_finding(Reader& in) {
   Finding finding{read_enum(in, Kind::kReroute), static_cast<uint32_t>(in.varint()), read_place(in)};
   const uint64_t flags = in.fixed(1);
   finding.congestion = (flags & kIsCongestion) != 0;
+  finding.switched = (flags & kIsSwitched) != 0;
   if ((flags & kHasConnection) != 0) finding.connection = read_connection(in);
   if (finding.connection && finding.connection->family != 0 && finding.connection->address_size() == 0)
     in.fail();
@@ -72,11 +76,12 @@ Finding read_finding(Reader& in) {
 }
 
 void Notes::add(Finding finding) {
-  std::tuple key(finding.kind, finding.where, finding.connection, finding.congestion);
+  std::tuple key(finding.kind, finding.where, finding.connection, finding.congestion, finding.switched);
   if (findings_.size() >= kMaxFindings && !findings_.contains(key)) std::get<2>(key).reset();
   Finding& sum =
       findings_.try_emplace(key, Finding{finding.kind, 0, finding.where, std::get<2>(key)}).first->second;
   sum.congestion = finding.congestion;
+  sum.switched = finding.switched;
   sum.packets += finding.packets;
   sum.sequels += finding.sequels;
   sum.explained_by |= finding.explained_by;
@@ -186,7 +191,8 @@ Notes Notes::read(Reader& in) {
     for (size_t left = in.count(); left > 0 && in.ok(); --left) {
       Finding finding = read_finding(in);
       if (notes.findings_.size() == kMostFindings) in.fail();
-      notes.findings_[{finding.kind, finding.where, finding.connection, finding.congestion}] = finding;
+      notes.findings_[{finding.kind, finding.where, finding.connection, finding.congestion,
+                       finding.switched}] = finding;
     }
   }
   for (size_t left = (parts & kBlocked) != 0 ? in.count() : 0; left > 0 && in.ok(); --left) {

@@ -54,7 +54,7 @@ class Notes {
   uint32_t silenced = 0;
 
  private:
-  std::map<std::tuple<Kind, std::string, std::optional<Connection>, bool>, Finding> findings_;
+  std::map<std::tuple<Kind, std::string, std::optional<Connection>, bool, bool>, Finding> findings_;
   uint32_t before_ = 0;
   uint32_t after_ = 0;
   std::map<std::string, uint32_t, std::less<>> blocked_;  // By function.

@@ -53,8 +53,14 @@ struct Block {
 
   std::unique_ptr<Connection> connection;
   std::unique_ptr<Notes> notes;  // Most blocks have none.
+  // The pool's, if the chain has a switched link: how many packets each connection has in it.
+  std::unique_ptr<boost::unordered_flat_map<Tag, uint32_t>> by_connection;
 
   Notes& noted() { return *(notes ? notes : notes = std::make_unique<Notes>()); }
+  uint32_t packets_of(Tag tag) const {
+    if (!is_pool) return packets;
+    return by_connection && by_connection->contains(tag) ? by_connection->at(tag) : 0;
+  }
   bool miscounted() const { return packets != closed.packets; }
 };
 

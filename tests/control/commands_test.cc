@@ -374,6 +374,22 @@ TEST_F(Commands, H1119_AReplayedCommandFaresAsItDidUnderItsOwnRelease) {
   EXPECT_EQ(replay(apply({watched("moved", 4, "other")}), 2), "");
 }
 
+TEST_F(Commands, P8_AnExceptionStandsBesideNatButNotInAnOldLog) {
+  pb::ChainSpec chain = watched("seen", 2);
+  chain.add_select("not udp port 67-68");
+  chain.clear_functions();
+  pb::FunctionSpec& function = *chain.add_functions();
+  function.set_name("fw");
+  function.set_witness("w1");
+  function.add_enters("fw:tx");
+  function.add_leaves("fw:rx");
+  function.add_allow("nat");
+  Command logged = stamped(apply({chain}));
+  logged.set_edition(kEditionOfExceptions - 1);
+  EXPECT_THAT(execute(state_, logged).error(), HasSubstr("may change whether"));
+  EXPECT_EQ(run(apply({chain})).error(), "");
+}
+
 TEST_F(Commands, H614_AVerifierThatMovesToAnotherEdgeServerGetsNoKeyThere) {
   const auto enrol = [&](const pb::NodeSpec& spec) {
     Command command;

@@ -28,6 +28,7 @@ std::vector<Verdict> one_of_each() {
   Verdict summed = tampered(3, 4, Kind::kReroute);
   summed.findings.push_back({Kind::kInject, 900, "", std::nullopt});
   summed.findings.push_back({.packets = 3, .where = "ids>exit", .congestion = true});
+  summed.findings.push_back({.kind = Kind::kInject, .packets = 2, .where = "ids>exit", .switched = true});
   const Verdict extreme{.log = UINT64_MAX,
                         .flow = UINT64_MAX,
                         .block = UINT64_MAX,

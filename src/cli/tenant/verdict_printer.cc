@@ -13,7 +13,8 @@ void add_findings(const std::vector<Finding>& more, std::vector<Finding>& all) {
     const auto same = [&](const Finding& known) {
       return known.kind == finding.kind && known.connection == finding.connection &&
              known.where == finding.where && known.others == finding.others &&
-             known.explained_by == finding.explained_by && known.congestion == finding.congestion;
+             known.explained_by == finding.explained_by && known.congestion == finding.congestion &&
+             known.switched == finding.switched;
     };
     if (all.size() >= kMaxFindings && std::ranges::none_of(all, same)) finding.connection.reset();
     const auto known = std::ranges::find_if(all, same);

@@ -81,7 +81,7 @@ class Check : public std::enable_shared_from_this<Check> {
     for (const auto& each : range.verdicts) {
       const Verdict& verdict = each.verdict;
       if (verdict.settings_version < chain_.version()) continue;
-      std::ranges::remove_copy_if(verdict.findings, std::back_inserter(told_.findings), &Finding::congestion);
+      std::ranges::remove_copy_if(verdict.findings, std::back_inserter(told_.findings), is_labelled);
       if (verdict.reason == Reason::kLateOrInjected) {
         told_.undecided.insert(verdict.where);
       } else if (verdict.outcome == Outcome::kUnverifiable && !verdict.intact) {

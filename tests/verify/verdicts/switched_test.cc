@@ -1,0 +1,100 @@
+// A link that is declared switched refuses connections and copies packets. Neither is excused.
+#include "tests/verify/verdicts/played_chain.h"
+#include "verify/exit_copies.h"
+
+namespace cw::lab::switched_test {
+namespace {
+
+using testing::ElementsAre;
+using testing::Pair;
+using Datagram = PlayedChain::Datagram;
+
+constexpr uint16_t kLive = 20000;
+constexpr uint16_t kRefused = 25;
+
+uint16_t port_of(const Datagram& datagram) {
+  return packet::parse(Bytes(datagram).subspan(packet::kVxlanSize)).connection.dest_port;
+}
+
+// Such as "drop dpi>exit 25 switched".
+PlayedChain::Counts labelled_findings(PlayedChain& chain) {
+  chain.findings();
+  PlayedChain::Counts counts;
+  for (const Verdict& verdict : chain.saved().verdicts) {
+    for (const Finding& finding : verdict.findings) {
+      EXPECT_EQ(verdict.outcome, Outcome::kTampered);
+      counts[fmt::format("{} {}{}", finding.where, finding.connection.value_or(Connection()).dest_port,
+                         finding.switched ? " switched" : "")] += finding.packets;
+    }
+  }
+  return counts;
+}
+
+// The last link is switched. One packet in `gap` is for the port that `hop` refuses, and that hop also aims
+// at four packets of a live connection.
+PlayedChain::Counts refuse(size_t hop, uint32_t gap, pb::FlowPolicy flows, bool kills_verifier = false) {
+  PlayedChain chain(1, {}, [&](pb::Chain& settings) {
+    settings.set_exit_switched(true);
+    settings.set_flows(flows);
+  });
+  chain.play = [&](size_t at, const Datagram& datagram) {
+    return at == hop && (port_of(datagram) == kRefused || PlayedChain::serial(datagram) % 500 == 101);
+  };
+  Nanos worst_lag = 0;
+  chain.every(100 * kMillisecond, 4 * kSecond, [&] { worst_lag = std::max(worst_lag, chain.lag()); });
+  if (kills_verifier) {
+    chain.world.after(2 * kSecond, [&] { chain.verifier->kill(); });
+    chain.world.after(2200 * kMillisecond, [&] { chain.verifier->start(); });
+  }
+  chain.send([&](uint32_t nth) { return PlayedChain::packet(nth, nth % gap == 0 ? kRefused : kLive); },
+             2 * kMillisecond, 4 * kSecond);
+  EXPECT_TRUE(kills_verifier || worst_lag < 2 * kSecond) << worst_lag;
+  return labelled_findings(chain);
+}
+
+TEST(Switched, ARefusedConnectionIsLabelledAndAnAimedDropIsNot) {
+  for (const pb::FlowPolicy flows : {pb::FLOWS_AUTO, pb::FLOWS_CONNECTION, pb::FLOWS_CHAIN}) {
+    for (const uint32_t gap : {10, 400}) {
+      SCOPED_TRACE(fmt::format("policy {}, one in {}", static_cast<int>(flows), gap));
+      EXPECT_THAT(refuse(PlayedChain::kLastLink, gap, flows),
+                  ElementsAre(Pair("dpi>exit 20000", 4), Pair("dpi>exit 25 switched", 2000 / gap)));
+    }
+  }
+}
+
+TEST(Switched, TheNextOwnerLabelsAlike) {
+  EXPECT_THAT(refuse(PlayedChain::kLastLink, 10, pb::FLOWS_AUTO, true),
+              ElementsAre(Pair("dpi>exit 20000", 4), Pair("dpi>exit 25 switched", 200)));
+}
+
+TEST(Switched, NoOtherHopGetsTheLabel) {
+  EXPECT_THAT(refuse(4, 400, pb::FLOWS_AUTO), ElementsAre(Pair("ids>dpi 20000", 4), Pair("ids>dpi 25", 5)));
+  EXPECT_THAT(refuse(5, 400, pb::FLOWS_AUTO), ElementsAre(Pair("dpi 20000", 4), Pair("dpi 25", 5)));
+}
+
+TEST(Switched, OnlyAPacketThatAnotherExitHasJustLoggedIsACopy) {
+  constexpr uint8_t kExit = 1;
+  const auto labels = [](bool is_switched, uint8_t second_exit, Digest second_digest, Nanos later) {
+    pb::Chain chain;
+    chain.add_more_exits()->set_instance(1);
+    chain.set_exit_switched(is_switched);
+    verify::ExitCopies copies(chain);
+    const Sighting first{.digest = 7, .time = kSecond, .tag = 3};
+    const Sighting second{.digest = second_digest, .time = kSecond + later, .tag = 3};
+    copies.add({kExit, 0}, {&first, 1}, 0, kMicrosecond);
+    copies.add({kExit, second_exit}, {&second, 1}, 0, kMicrosecond);
+    const decide::Finding extra{.kind = Kind::kInject,
+                                .seen = {{kExit, second_exit}, 3, second.time, second.time}};
+    int count = 0;
+    while (count < 3 && copies.take(extra)) ++count;
+    return count;
+  };
+  EXPECT_EQ(labels(true, 1, 7, kMillisecond), 1);
+  EXPECT_EQ(labels(false, 1, 7, kMillisecond), 0);
+  EXPECT_EQ(labels(true, 0, 7, kMillisecond), 0);
+  EXPECT_EQ(labels(true, 1, 8, kMillisecond), 0);
+  EXPECT_EQ(labels(true, 1, 7, 500 * kMillisecond), 0);
+}
+
+}  // namespace
+}  // namespace cw::lab::switched_test
