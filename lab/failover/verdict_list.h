@@ -24,6 +24,7 @@ struct VerdictList {
   ChainTotals totals;
   bool open_ended = false;  // Some record stands for blocks that have no verdict of their own.
   std::map<uint32_t, std::string> findings;  // In words, by their verdict's digest.
+  std::map<Reason, uint64_t> unknown_packets;
 };
 
 // How a run's verdicts differ from a reference run's. Each counts verdicts, but for the last.
