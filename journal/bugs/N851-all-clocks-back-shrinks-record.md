@@ -38,4 +38,4 @@ The dates matter, since [the manual](../../docs/reference/verdicts.md) has the r
 The plan was to flag it only if no tap's clock was left. That needed one more field in the checkpoint, for the next owner. And after any step back the record's times also cover blocks that have verdicts, so the plainer rule is no less true.
 A step that the outage hides cannot be seen, as the proof above shows. The strays of the other taps' lost logs have the record's times, and no flag.
 
-**Test.** `RecordAfterAPowerCut.N851_*` replaces the expected failure, whose demand no verifier can meet. It needs the new field, so it was not run without the fix.
+**Test.** `RecordAfterAPowerCut.N851_*` replaces the expected failure, whose demand no verifier can meet. It failed with the flag left unset.

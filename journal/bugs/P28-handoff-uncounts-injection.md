@@ -14,6 +14,9 @@ Class: CLEAN
 
 The benchmark had two faults of its own. It counted a policy drop when the firewall blocked an altered packet, and could harm one packet twice. It now says what is untrue.
 
+**Runs,** by a developer (a model), on four shared cores, with `--seconds 16 --disturb-after 8`. The case above had no changed verdict and no untrue chain, with two seeds.
+With `--flows 100000 --rate 200000`, two seeds had none changed, but one and three untrue chains, also with no fault. Each lacked one policy drop, and had one block of unknown contents.
+That was a third fault of the benchmark. A quiet chain's lone blocked packet reads `function_silent`, which is true. With that allowed for, the second seed had no untrue chain.
+Up to 52 blocks were `intact` after a handoff that were clean without one. The full size was not run here.
 
-
-**Test.** `Excuses.AMoveWithManyBlockedPacketsChangesNoLaterFinding`, and `Excuses.ABlockedPacketThatIsOnlyInAFilter*` for what the filter still doubts.
+**Test.** `Excuses.AMoveWithManyBlockedPacketsChangesNoLaterFinding` failed without the fix. `Excuses.ABlockedPacketThatIsOnlyInAFilter*` guards what the filter must still doubt, and passes either way.

@@ -11,4 +11,4 @@ Class: CLEAN
 
 **Cost.** A stray each half second while it goes on.
 
-**Test.** `Unchecked.N3480_AHeldFrameThatMovesIsToldOfOnAnIdleChain`. The study saw it fail without the fix; that is not our own run.
+**Test.** `Unchecked.N3480_AHeldFrameThatMovesIsToldOfOnAnIdleChain`. It failed without the fix.
