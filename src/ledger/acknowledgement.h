@@ -3,20 +3,22 @@
 #include "ledger/chain_list.h"
 #include "ledger/withdrawals.h"
 
-// An acknowledgement covers what its author saw, and erases no note but the one that it names. The provider's
+// An acknowledgement covers what its author saw, and erases no note or author but the one that it names. The provider's
 // counts only for the provider.
 namespace cw::ledger {
 
 inline constexpr size_t kMaxNoteBytes = 1000;
-inline constexpr int kMaxEarlierNotes = 4;  // Of the tenant, and of the provider.
+
+// The tenant's room in one incident. The provider has as much.
+inline constexpr size_t kMaxNotes = 20;
+inline constexpr size_t kMaxBytesOfNotes = 5 * kMaxNoteBytes;
 
 // The incident keeps its position. Fails if, since the asker read it, it has had another acknowledgement or
 // has moved and closed, or if a token of the asker's account has been withdrawn since the request came.
 Status acknowledge(const pb::Acknowledge& asked, const Withdrawals& withdrawals, ChainList& chain,
                    Transaction& transaction);
 
-// A repeat changes nothing. Past kMaxEarlierNotes the same author's oldest goes, or else it fails with
-// kConflict.
+// A repeat changes nothing. One for which there is no room fails with kConflict.
 Status add_acknowledgement(const pb::Acknowledge& asked, pb::Incident& incident);
 
 uint64_t last_acknowledgement_id(const pb::Incident& incident);

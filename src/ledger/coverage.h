@@ -7,6 +7,12 @@ namespace cw::ledger {
 // Counts a verdict's packets in the head's totals.
 void count_coverage(const Verdict& verdict, pb::ChainHead& head);
 void count_coverage(const Verdict& verdict, pb::Coverage& coverage);
+
+// Counts a verdict's time in the head's totals and its open hour. Time is watched while blocks have packets,
+// and unwatched where a record says that a tagger may have missed some. Idle time is neither, so it cannot
+// dilute an outage.
+void count_time(const Verdict& verdict, pb::ChainHead& head);
+
 void add_coverage(const pb::Coverage& part, pb::Coverage& sum);
 
 // The chain's traffic of the one to two minutes before `time`, by the tagger's clock.
@@ -20,6 +26,19 @@ inline uint64_t packets_of(const pb::Coverage& coverage) {
 inline double share(uint64_t part, uint64_t whole) {
   return part == 0 ? 0 : static_cast<double>(part) / static_cast<double>(std::max(part, whole));
 }
+
+// Of the packets that were counted, those that are clean or tampered.
+inline double covered_share(const pb::Coverage& coverage) {
+  return share(coverage.clean() + coverage.tampered(), packets_of(coverage));
+}
+
+inline double watched_share(const pb::Coverage& coverage) {
+  return 1 - share(coverage.unwatched_ms(), coverage.unwatched_ms() + coverage.watched_ms());
+}
+
+// The covered share of all packets, taking unwatched time to be as busy as watched time. It is the product of
+// the two shares, but that a packet which was counted in unwatched time is discounted only once.
+double overall_share(const pb::Coverage& coverage);
 
 inline double drop_rate(const pb::Coverage& coverage) {
   return share(coverage.dropped(), packets_of(coverage));

@@ -27,6 +27,18 @@ class Acknowledgements : public testing::Test, public Cluster {
     return send("/v1/incidents/1.0/acknowledgement", token, through, body.dump(), "PUT");
   }
 
+  // Returns its token.
+  std::string add_key(const std::string& name) {
+    pb::SyncUpdate update;
+    pb::TenantRecord& tenant = *update.add_tenants() = directory.directory().tenants().at("acme");
+    pb::AccessKey& key = *tenant.add_keys();
+    key.set_name(name);
+    key.set_token_hash(control::hash_token(name));
+    key.set_scope(pb::AccessKey::RESPOND);
+    directory.apply(update);
+    return name;
+  }
+
   // Gateway 0 has found the incident, and the network is slow with its write.
   std::shared_ptr<Exchange> hold_put(const Json& body) {
     world.network().filter = [](const sim::Packet& packet) {
@@ -124,16 +136,42 @@ TEST_F(Acknowledgements, N2343_AreNotSavedOnceTheirTokenMayHaveBeenWithdrawn) {
 }
 
 TEST_F(Acknowledgements, N2627_ForWhichThereIsNoRoomAreAConflict) {
-  pb::SyncUpdate update;
-  pb::TenantRecord& tenant = *update.add_tenants() = directory.directory().tenants().at("acme");
-  for (const std::string name : {"a", "b", "c", "d", "e", "f"}) {
-    pb::AccessKey& key = *tenant.add_keys();
-    key.set_name(name);
-    key.set_token_hash(control::hash_token(name));
-    key.set_scope(pb::AccessKey::RESPOND);
-    directory.apply(update);
-    EXPECT_EQ(put({{"note", name}}, name), name == "f" ? 409 : 200);
-  }
+  for (const std::string name : {"a", "b", "c", "d", "e", "f"})
+    EXPECT_EQ(put({{"note", std::string(ledger::kMaxNoteBytes, 'x')}}, add_key(name)), name == "f" ? 409 : 200);
+  EXPECT_EQ(put({{"note", ""}}, "f"), 200);
+}
+
+TEST_F(Acknowledgements, P33_SayHowMuchTheyCoverAndWhatHasComeSince) {
+  ASSERT_EQ(put({{"note", "seen"}}), 200);
+  for (uint64_t block = 1; block < 4; ++block) save(kWeb, {tampered(2, block, Kind::kModify)});
+  EXPECT_EQ(incident()["acknowledged"]["seen_packets"], 2);
+  EXPECT_EQ(incident()["acknowledged"]["packets_since"], 6);
+}
+
+TEST_F(Acknowledgements, P33_AreNeitherMadeNorRenewedByAMereNote) {
+  ASSERT_EQ(put({{"note", "looking"}, {"note_only", true}}), 200);
+  EXPECT_THAT(unacknowledged(), SizeIs(1));
+  ASSERT_EQ(put({{"note", ""}}), 200);
+  save(kWeb, {tampered(2, 1, Kind::kModify)});
+  ASSERT_EQ(put({{"note", "asked the provider"}, {"note_only", true}}), 200);
+  EXPECT_EQ(incident()["acknowledged"]["seen_packets"], 2);
+  EXPECT_THAT(column(incident()["other_notes"], "note"), ElementsAre("looking", "asked the provider"));
+  EXPECT_EQ(put({{"note_only", true}}), 400);
+}
+
+TEST_F(Acknowledgements, P33_NameEveryAuthorAndAreNotTakenOverByAnEmptyNote) {
+  ASSERT_EQ(put({{"note", ""}}, add_key("a")), 200);
+  ASSERT_EQ(put({{"note", "ticket 4711"}}, add_key("b")), 200);
+  ASSERT_EQ(put({{"note", ""}}, add_key("c")), 200);
+  EXPECT_EQ(incident()["acknowledged"]["note"], "ticket 4711");
+  EXPECT_THAT(column(incident()["other_notes"], "by"), ElementsAre("tenant key 'a'", "tenant key 'c'"));
+}
+
+TEST_F(Acknowledgements, P33_PastTheLimitAreRefusedAndEraseNothing) {
+  for (size_t number = 0; number <= ledger::kMaxNotes; ++number)
+    EXPECT_EQ(put({{"note", std::to_string(number)}}), number < ledger::kMaxNotes ? 200 : 409);
+  EXPECT_THAT(incident()["other_notes"], SizeIs(ledger::kMaxNotes - 1));
+  EXPECT_EQ(incident()["other_notes"][0]["note"], "0");
 }
 
 pb::Acknowledge note_by(const std::string& author, uint64_t id) {
@@ -151,11 +189,11 @@ TEST(Notes, H504_ARetriedOneDoesNotComeBackOverALaterOne) {
   EXPECT_EQ(incident.acknowledgement().note(), "note 2");
 }
 
-TEST(Notes, PastTheLimitPushOutOnlyTheirAuthorsOwn) {
+TEST(Notes, InStoredLogsStillPushOutOnlyTheirAuthorsOwn) {
   pb::Incident incident;
   ASSERT_TRUE(ledger::add_acknowledgement(note_by("a", 0), incident));
   for (uint64_t id = 1; id < 50; ++id) ASSERT_TRUE(ledger::add_acknowledgement(note_by("b", id), incident));
-  EXPECT_THAT(incident.earlier_notes(), SizeIs(ledger::kMaxEarlierNotes));
+  EXPECT_THAT(incident.earlier_notes(), SizeIs(4));
   EXPECT_EQ(incident.earlier_notes(0).by(), "a");
   EXPECT_FALSE(ledger::add_acknowledgement(note_by("c", 50), incident));
 }

@@ -13,7 +13,16 @@ struct AcknowledgeOptions {
   std::string note;
   std::string seen_severity;
   std::optional<uint64_t> seen_packets;
+  bool note_only = false;
 };
+
+std::string describe_covered(const nlohmann::json& acknowledgement) {
+  if (!acknowledgement.contains("seen_packets")) return "";
+  const auto seen = acknowledgement["seen_packets"].get<uint64_t>();
+  const auto since = acknowledgement.value("packets_since", uint64_t{0});
+  return fmt::format(" at {} packet{}{}", seen, seen == 1 ? "" : "s",
+                     since == 0 ? "" : fmt::format(", {} more since", since));
+}
 
 // A repeat does no harm, so each gateway gets a try.
 Result<int> acknowledge(const AcknowledgeOptions& options) {
@@ -23,18 +32,22 @@ Result<int> acknowledge(const AcknowledgeOptions& options) {
   nlohmann::json body{{"note", options.note}};
   if (!options.seen_severity.empty()) body["seen_severity"] = options.seen_severity;
   if (options.seen_packets) body["seen_packets"] = *options.seen_packets;
+  if (options.note_only) body["note_only"] = true;
   for (size_t tries = (*client)->servers();; --tries) {
     const auto response = (*client)->request("PUT", target, body.dump());
     if (response && response->status == 200) {
-      if (nlohmann::json::parse(response->body, nullptr, false).contains("acknowledged")) break;
+      if (options.note_only) return 0;
+      const auto incident = nlohmann::json::parse(response->body, nullptr, false);
+      if (incident.contains("acknowledged")) {
+        fmt::print("acknowledged incident {}{}\n", options.id, describe_covered(incident["acknowledged"]));
+        return 0;
+      }
       fmt::print(stderr, "incident {} has grown since you saw it, so it is not acknowledged\n", options.id);
       return 1;
     }
     const Error error = response ? refusal_of(*response) : response.error();
     if (error.code != Code::kUnavailable || tries == 0) return error;
   }
-  fmt::print("acknowledged incident {}\n", options.id);
-  return 0;
 }
 
 }  // namespace
@@ -51,6 +64,7 @@ void add_acknowledge(CLI::App& app) {
       ->check(utf8());
   command.add_option("--seen-packets", options->seen_packets, "Count its growth from so many packets")
       ->check(CLI::NonNegativeNumber);
+  command.add_flag("--note-only", options->note_only, "Add the note, and acknowledge nothing");
   options->gateway.add_to(command);
   on_run(command, [options] { return acknowledge(*options); });
 }

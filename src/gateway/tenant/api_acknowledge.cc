@@ -21,8 +21,11 @@ Result<pb::Acknowledge> read_request(const TenantApi::Call& call) {
   const auto severity =
       ledger::parse_severity(body.seen_severity().empty() ? "critical" : body.seen_severity());
   if (!severity) return severity.error();
+  if (body.note_only() && (body.note().empty() || !body.replaces().empty()))
+    return fail(Code::kInvalid, "with note_only, give a note and replace none");
 
   pb::Acknowledge asked;
+  asked.set_keeps_all(true);
   if (!body.replaces().empty()) {
     const auto time = parse_time(body.replaces());
     if (!time) return time.error();
@@ -30,6 +33,7 @@ Result<pb::Acknowledge> read_request(const TenantApi::Call& call) {
   }
   pb::Incident::Acknowledgement& given = *asked.mutable_acknowledgement();
   given.set_note(body.note());
+  given.set_note_only(body.note_only());
   given.set_by(call.principal.name());
   given.set_of_provider(call.principal.is_operator);
   given.set_severity(static_cast<uint32_t>(*severity));
