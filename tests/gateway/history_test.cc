@@ -94,6 +94,23 @@ class Hours : public Retention {
   Json answer_;
 };
 
+TEST_F(Hours, P3_AndChainsCountTheTimeThatNobodyWatched) {
+  Verdict outage = unverifiable(kPoolFlow, 1, Reason::kTaggerRestarted);
+  outage.packets = 0;
+  outage.intact = false;
+  outage.open_ended = true;
+  Verdict block = clean(2, 0);
+  block.last_time = outage.first_time = block.first_time + 29 * kSecond;
+  outage.last_time = outage.first_time + 30 * kSecond;
+  save(kWeb, {block, outage});
+  for (const Json& total : {get("/v1/chains/web/hours")->body["hours"][0]["total"],
+                            get("/v1/chains")->body["chains"][0]["total"]}) {
+    EXPECT_EQ(total["packet_coverage"], 1);
+    EXPECT_EQ(total["watched"], 0.5);
+    EXPECT_EQ(total["coverage"], 0.5);
+  }
+}
+
 TEST_F(Hours, N2022_OfADurationAreFoundWhateverTheWallClocksDid) {
   save(kWeb, {tampered(2, 0)});
   world.run_for(60 * kSecond);
