@@ -14,6 +14,9 @@ const TURN_MS = 200;
 const CONNECTIONS = 6; // A browser's to one host, for all its tabs.
 const STREAM_MS = 300_000; // Clocks drift apart, so a stream's is compared with the browser's for no longer.
 
+/** @type {Map<number, Chain>} */
+const knownChains = new Map();
+
 export const session = {
   get token() {
     return sessionStorage.getItem('token');
@@ -31,6 +34,7 @@ export const session = {
   },
   signOut() {
     [this.token, this.readsAll] = [null, false];
+    knownChains.clear();
     sessionStorage.removeItem('accepted');
     sessionStorage.setItem('visit', crypto.getRandomValues(new Uint32Array(2)).join());
   },
@@ -83,14 +87,27 @@ async function get(path, query, signal) {
   return answer;
 }
 
-/** It covers no more than `seen` has.
- * @type {(seen: Incident, note: string, signal: AbortSignal) => Promise<Incident>} */
-export async function acknowledge({id, severity, findings, packets}, note, signal) {
-  const harmed = findings?.reduce((sum, found) => sum + found.packets, 0) ?? packets;
-  const body = JSON.stringify({note, seen_severity: severity, seen_packets: harmed});
+/** Settings explain only what happened under them, so it gets the chain's only if they are of its version.
+ * @type {<T extends Verdict | Incident>(about: T, chain?: Chain) => T} */
+function withSettings(about, chain) {
+  const settings = about.settings_version === chain?.settings_version ? chain : undefined;
+  return {...about, settings, findings: about.findings?.map((found) => ({...found, settings}))};
+}
+
+/** @type {(incident: Incident) => Incident} */
+const withItsSettings = (incident) => withSettings(incident, knownChains.get(incident.chain_id));
+
+/** @type {(incident: Incident) => number} */
+export const harmOf = ({findings, packets = 0}) => findings?.reduce((sum, found) => sum + found.packets, 0) ?? packets;
+
+/** It covers no more than `seen` has, and with `noteOnly` nothing.
+ * @type {(seen: Incident, note: string, noteOnly: boolean, signal: AbortSignal) => Promise<Incident>} */
+export async function acknowledge(seen, note, noteOnly, signal) {
+  const covered = noteOnly ? {note_only: true} : {seen_severity: seen.severity, seen_packets: harmOf(seen)};
+  const body = JSON.stringify({note, ...covered});
   const limited = AbortSignal.any([signal, AbortSignal.timeout(REQUEST_MS)]);
-  const path = `incidents/${encodeURIComponent(id)}/acknowledgement`;
-  return (await request(path, {}, limited, {method: 'PUT', body})).json();
+  const path = `incidents/${encodeURIComponent(seen.id)}/acknowledgement`;
+  return withItsSettings(await (await request(path, {}, limited, {method: 'PUT', body})).json());
 }
 
 /** @type {(query: Query, signal: AbortSignal) => Promise<ChainsAnswer>} */
@@ -101,6 +118,7 @@ export async function getChains(query, signal) {
   session.mayAcknowledge = answer.may_acknowledge;
   for (const chain of /** @type {Chain[]} */ (answer.chains)) {
     if (chain.idle_ms !== undefined) chain.grewAt = now() - chain.idle_ms;
+    knownChains.set(chain.id, chain);
   }
   return answer;
 }
@@ -114,14 +132,20 @@ export const grewSince = (chain, from) => (chain.grewAt ?? Date.parse(chain.last
 export const keepKnown = (read, known) => (read.latest ? read : {...known, ...read});
 
 /** @type {(query: Query, signal: AbortSignal) => Promise<IncidentsAnswer>} */
-export const getIncidents = (query, signal) => get('incidents', query, signal);
+export async function getIncidents(query, signal) {
+  const answer = await get('incidents', query, signal);
+  return {...answer, incidents: answer.incidents.map(withItsSettings)};
+}
 
 /** @type {(chain: Chain, rest: string) => string} */
 const pathOf = (chain, rest) => `chains/${encodeURIComponent(chain.name)}/${rest}`;
 
 /** @type {(chain: Chain, what: 'verdicts' | 'connection', query: Query, signal: AbortSignal) => Promise<VerdictsAnswer>} */
-export const getVerdicts = (chain, what, query, signal) =>
-  get(pathOf(chain, what), {chain_id: chain.id, ...query}, signal);
+export async function getVerdicts(chain, what, query, signal) {
+  /** @type {VerdictsAnswer} */
+  const answer = await get(pathOf(chain, what), {chain_id: chain.id, ...query}, signal);
+  return {...answer, verdicts: answer.verdicts.map((each) => withSettings(each, knownChains.get(chain.id)))};
+}
 
 /** @type {(chain: Chain, verdict: Verdict, signal: AbortSignal) => Promise<Timing>} */
 export const getTiming = (chain, {sequence}, signal) =>

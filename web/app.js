@@ -5,9 +5,10 @@ import {openChain} from './chain_view.js';
 import {byId, field, html, mount} from './dom.js';
 import {openOverview} from './overview.js';
 import {goToProvider, returnFromProvider} from './provider.js';
-import {PERIODS, Part, arrival, go, periodOf, route} from './route.js';
+import {PERIODS, Part, arrival, go, isWidened, periodOf, route} from './route.js';
 
 const RETAKE_MS = 50; // Sooner than anyone can leave the entry.
+const WIDEN_MS = 500;
 
 const view = new Part(new AbortController().signal);
 let update = () => {};
@@ -43,13 +44,16 @@ function takeEntry() {
   else if (history.state.visit !== visit) history.replaceState({visit}, '', location.pathname);
 }
 
+/** @type {(at: Route) => boolean} */
+const hasSetTimes = (at) => !!(at.from || at.to) || isWidened(at);
+
 function render() {
   takeEntry();
   const at = route();
   const signedIn = session.token !== null;
   byId('controls').hidden = !signedIn;
-  byId('set-times').hidden = !(at.from || at.to);
-  field('period').value = byId('set-times').hidden ? periodOf(at) : '';
+  byId('set-times').hidden = !hasSetTimes(at);
+  field('period').value = hasSetTimes(at) ? '' : periodOf(at);
   view.keep([session.token, session.visit, at.chain, at.id], (stop) => {
     if (!signedIn) update = openSignIn();
     else update = at.chain === undefined ? openOverview(stop) : openChain(at.chain, at.id, stop);
@@ -78,10 +82,11 @@ byId('sign-out').addEventListener('click', () => endVisit(''));
 
 field('period').append(...Object.entries(PERIODS).map(([value, {words}]) => html('option', {value}, words)));
 field('period').addEventListener('change', () =>
-  go({period: field('period').value, from: undefined, to: undefined}),
+  go({period: field('period').value, from: undefined, to: undefined, reach: undefined}),
 );
 // Going to the address that is already shown empties the entry's state, and Firefox then fires no event.
 setInterval(() => history.state === null && render(), RETAKE_MS);
+setInterval(() => byId('set-times').hidden === hasSetTimes(route()) && render(), WIDEN_MS);
 addEventListener('hashchange', render);
 
 // The browser may keep a page that was left, and show it again to whoever has the tab by then.

@@ -65,7 +65,7 @@ export function openChain(name, id, stop) {
 
   function update() {
     const at = route();
-    byId('back').setAttribute('href', link({period: at.period, from: at.to ? undefined : at.from}));
+    byId('back').setAttribute('href', link({period: at.period, from: at.to ? undefined : at.from, reach: at.reach}));
     byId('chain-body').hidden = !chain;
     if (!chain) return;
     const known = chain;
@@ -147,7 +147,7 @@ export function openChain(name, id, stop) {
   });
   byId('range').addEventListener('submit', (event) => {
     event.preventDefault();
-    go({from: timeIn('from'), to: timeIn('to')});
+    go({from: timeIn('from'), to: timeIn('to'), reach: undefined});
   });
   return update;
 }

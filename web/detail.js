@@ -9,7 +9,7 @@ import {plotTiming} from './plots.js';
 import {go, linkHere} from './route.js';
 import {TYPES, verdictRow} from './rows.js';
 import {PAGE, verdictList} from './verdict_list.js';
-import {TONES, aboutEachKind, aboutIncident, aboutVerdict, adviceBox, finding, victim} from './words.js';
+import {TONES, aboutEachKind, aboutIncident, aboutVerdict, adviceBox, findingInFull, victim} from './words.js';
 
 const POLL_MS = 700;
 const REDRAW_MS = 250;
@@ -26,7 +26,7 @@ const fact = (name, value) => value && [html('dt', {}, name), html('dd', {}, val
 /** @type {(found: Finding) => Child} */
 const findingFact = (found) =>
   fact('Found', [
-    finding(found),
+    findingInFull(found),
     html(
       'a',
       {
@@ -66,10 +66,10 @@ async function describeBlock(chain, cursor, stop) {
         pill(TONES[verdict.verdict], verdict.verdict),
         verdict.reason && html('code', {}, verdict.reason),
       ]),
-      fact('When', stretch(verdict.first_time, verdict.last_time)),
+      fact('When', verdict.dates_unknown ? 'unknown, since a clock went back' : stretch(verdict.first_time, verdict.last_time)),
       fact('Traffic', flowName(verdict)),
       isOpenEnded(verdict)
-        ? fact('Stands for', 'every block of that time with no verdict of its own')
+        ? fact('Stands for', `every ${verdict.dates_unknown ? 'later block of that log' : 'block of that time'} with no verdict of its own`)
         : fact('Block', `number ${count(verdict.block)}, of ${counted(verdict.packets, 'packet')}`),
       last !== null &&
         last > first &&
@@ -168,7 +168,7 @@ async function describeIncident(chain, id, stop) {
 
   function draw() {
     const behind = isBehind() || performance.now() - askedAt > BEHIND_MS;
-    show(facts, behind && note('Behind: this incident may have changed since.', 'warn'), incidentFacts(incident));
+    show(facts, behind && note('Behind: this incident may have changed since.', 'warn pinned'), incidentFacts(incident));
     show(newer, listedEnd !== incident.end && html('button', {onclick: listAnew}, 'It has newer blocks: list again'));
     form.draw(incident);
   }

@@ -49,11 +49,14 @@ export const connection = ({proto, src_ip, src_port, dest_ip, dest_port, vlan}) 
 export const isPool = ({flow}) => flow.endsWith('-0');
 
 /** @type {(verdict: Verdict) => boolean} */
+export const isStray = ({flow}) => flow.endsWith('-1');
+
+/** @type {(verdict: Verdict) => boolean} */
 export const isOpenEnded = ({range}) => range[1] === null;
 
 /** @type {(verdict: Verdict) => string} */
 export function flowName(verdict) {
   if (isPool(verdict)) return isOpenEnded(verdict) ? 'Any connection' : 'Pooled connections';
-  if (verdict.flow.endsWith('-1')) return 'Packets outside any block';
+  if (isStray(verdict)) return 'Packets outside any block';
   return connection(verdict) ?? verdict.flow;
 }

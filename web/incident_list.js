@@ -11,6 +11,7 @@ import {HEAVY_DROP_RATE} from './words.js';
 
 const PAGE = 20;
 const REDRAW_MS = 500;
+const FAILURE_MS = 3000; // For so long a failed “Show older” is told, though the gateway answers again.
 
 /** @type {Record<string, [string, Query]>} */
 const CHOICES = {
@@ -40,13 +41,14 @@ export function listIncidents(scope, type, span, stop) {
   /** @type {Incident[]} */
   let shown = [];
   let wanted = PAGE;
-  let failure = '';
+  let [failure, failedAt] = ['', 0];
 
   async function showOlder() {
     set.pinned = true;
     wanted = shown.length + PAGE;
     const lacking = set.earlier !== undefined && set.incidents.length < wanted;
     failure = lacking ? await set.loadOlder().then(() => '', causeOf) : '';
+    failedAt = performance.now();
     const before = shown.length;
     draw(true);
     list.querySelectorAll('a')[before]?.focus();
@@ -64,6 +66,7 @@ export function listIncidents(scope, type, span, stop) {
     news.textContent = `${count(unseen.length)}${unseen.length === wanted ? '+' : ''} new`;
 
     const older = all.length > shown.length + unseen.length || set.earlier !== undefined;
+    if (performance.now() - failedAt > FAILURE_MS && set.current) failure = '';
     const trouble = failure || set.failure;
     const whole = isWhole(set) && !older;
     show(
@@ -77,6 +80,7 @@ export function listIncidents(scope, type, span, stop) {
       shown.map((incident) => incidentRow(incident, !newest.has(incident.id))),
       whole && shown.length === 0 && note(`None in ${span.words}.`),
       whole && shown.length > 0 && unseen.length === 0 && note(`That is all in ${span.words}.`),
+      set.pinned && note('With older ones shown, acknowledgements may take 10 s to appear.'),
       !older && gapNotes(set),
       older &&
         html(

@@ -32,8 +32,8 @@ const READS = [
 const STANDINGS = {
   tampered: {sort: 'tampering', name: 'Tampered', tone: 'bad', text: 'Altered, injected or rerouted'},
   blackout: {sort: 'blackout', name: 'Blackout', tone: 'bad', text: 'A function dropped all'},
-  heavyLoss: {sort: 'heavy_drop', name: 'Heavy loss', tone: 'bad', text: 'Over 0.1% dropped'},
-  slightLoss: {sort: 'drop', name: 'Slight loss', tone: 'warn', text: 'A few packets dropped'},
+  heavyLoss: {sort: 'heavy_drop', name: 'Heavy loss', tone: 'bad', text: 'Over 0.1% dropped or late'},
+  slightLoss: {sort: 'drop', name: 'Slight loss', tone: 'warn', text: 'A few packets dropped or late'},
   allBlocked: {sort: 'all_blocked', name: 'All blocked', tone: 'warn', text: 'A scan, or a function at fault'},
   unchecked: {
     sort: 'contents_unknown',
@@ -74,11 +74,11 @@ function entryOf(chain, incidents, from, stale) {
   /** @type {(standing: Standing) => string | undefined} */
   const timeOf = ({sort = ''}) =>
     within(chain.latest?.[sort]) ? chain.latest?.[sort] : incidents.find((each) => sortOf(each) === sort)?.last_time;
-  const {packets = 0, unverifiable = 0} = chain.recent ?? {};
+  const {packets = 0, coverage} = chain.recent ?? {};
   /** @type {(standing: Standing) => boolean} */
   function holds(standing) {
     if (standing === STANDINGS.behind) return stale || chain.freshness.behind;
-    const thin = packets >= BUSY_PACKETS && 1 - unverifiable / packets < LEAST_COVERAGE;
+    const thin = packets >= BUSY_PACKETS && (coverage ?? 1) < LEAST_COVERAGE;
     return !!timeOf(standing) || (standing === STANDINGS.unconfirmed && thin);
   }
   const standing = ORDER.find(holds) ?? (grewSince(chain, from) ? STANDINGS.clean : STANDINGS.idle);
@@ -195,8 +195,10 @@ export function openOverview(stop) {
   }
 
   function draw() {
+    const {type = 'serious'} = route();
+    const span = spanOf({...route(), to: undefined});
+    incidents.keep([span.query, type], (signal) => listIncidents({}, type, span, signal));
     if (!chains) return;
-    const span = spanOf({period: route().period, from: route().from});
     const stale = performance.now() - readAt > BEHIND_MS + 2 * readTook;
     reads.keep([span.query], (signal) => {
       sets = READS.map(([query, size]) => new IncidentSet(query, span, size, signal, () => awaited && draw()));
@@ -245,9 +247,8 @@ export function openOverview(stop) {
   );
 
   return () => {
-    const {period, from, type = 'serious', filter = ''} = route();
+    const {filter = ''} = route();
     if (document.activeElement !== field('chain-filter')) field('chain-filter').value = filter;
-    incidents.keep([period, from, type], (signal) => listIncidents({}, type, spanOf({period, from}), signal));
     draw();
   };
 }

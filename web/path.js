@@ -59,7 +59,7 @@ export function drawPath(chain, incidents, bound) {
     for (const found of here) unplaced.delete(found);
     const marks = here.map(
       ({kind, packets, or}) =>
-        `${bound.toLowerCase()}${count(packets)} ${or?.length ? 'probably ' : ''}${DONE[kind]}`,
+        `${bound.toLowerCase()}${count(packets)} ${or?.length ? 'probably ' : ''}${kind === 'drop' ? 'dropped or late' : DONE[kind]}`,
     );
     if (incidents.some(({type, where}) => type === 'blackout' && names(where, place)))
       marks.push('dropped everything');

@@ -37,8 +37,8 @@ const scatter = (title, values, range) =>
   );
 
 /** @type {(timing: Timing, verdict: Verdict) => Child} */
-export function plotTiming({carriers, needed_bits: needed, period_us: period}, {verdict}) {
-  if (carriers.length === 0) return note('No packet carried this block’s proof: too few followed it, or the path was too noisy to try.');
+export function plotTiming({carriers, needed_bits: needed, period_us: period}, {verdict, reason}) {
+  if (carriers.length === 0) return note(`There is nothing to plot: no packet’s timing was ${reason === 'timing_noise' ? 'steady enough to count' : 'counted'} towards this block’s proof.`);
   const gaps = carriers.map(({gap_us}) => gap_us / 1000);
   const bits = carriers.map((carrier) => carrier.bits);
   const errors = carriers.map(({error_us}) => error_us);

@@ -35,16 +35,17 @@ export function noteHarm(since) {
   if (taken && since !== harmed) history.replaceState(history.state, '', link({harmed: since, ...rest}));
 }
 
-// The address at which to show a link that has just been opened.
+// The address at which to show a link that has just been opened. Its period will reach back to its harm. That
+// can only widen a period, so no other harm is hidden.
 export function arrival() {
   const {harmed, ...rest} = route();
-  return harmed ? link({...rest, from: harmed}) : location.href;
+  return harmed ? link({...rest, reach: [harmed, rest.reach].sort()[0]}) : location.href;
 }
 
 /** The id tells apart the chains that have had one name.
  * @type {(chain: string, id: number, rest?: Route) => string} */
 export const linkToChain = (chain, id, rest = {}) =>
-  link({chain, id: String(id), period: route().period, from: route().from, ...rest});
+  link({chain, id: String(id), period: route().period, from: route().from, reach: route().reach, ...rest});
 
 /** Typing and closing replace the history's entry, so that Back does not retrace them.
  * @type {(changes: Route, replace?: boolean) => void} */
@@ -55,9 +56,14 @@ export function go(changes, replace = false) {
 /** @type {(at: Route) => string} */
 export const periodOf = ({period = ''}) => (Object.hasOwn(PERIODS, period) ? period : '1h');
 
+/** Whether the period has moved on past the harm that a link was about.
+ * @type {(at: Route) => boolean} */
+export const isWidened = (at) => Date.parse(at.reach ?? '') < now() - PERIODS[periodOf(at)].length;
+
 /** @type {(at: Route) => Span} */
 export function spanOf(at) {
   let [from, to] = [Date.parse(at.from ?? ''), Date.parse(at.to ?? '')];
+  if (isNaN(from) && isNaN(to) && isWidened(at)) from = Date.parse(at.reach ?? '');
   if (from > to) [from, to] = [to, from];
   if (!isNaN(from) || !isNaN(to)) {
     /** @type {(time: number) => string | undefined} */

@@ -43,6 +43,10 @@ const row = (href, time, badge, title, detail) =>
     html('span', {}, title, detail && html('span', {class: 'muted detail'}, detail)),
   );
 
+/** @type {(acknowledgement: IncidentNote) => string} */
+const acknowledgedAt = ({seen_packets: seen = 0, packets_since: since}) =>
+  since ? `Acknowledged at ${count(seen)}; ${count(since)} more since` : 'Acknowledged';
+
 /** One that `hasLeft` its list is no longer kept up to date.
  * @type {(incident: Incident, hasLeft: boolean) => HTMLElement} */
 export function incidentRow(incident, hasLeft) {
@@ -57,7 +61,7 @@ export function incidentRow(incident, hasLeft) {
     [
       !onChain && html('strong', {}, `${chain}${incident.tenant ? ` of ${incident.tenant}` : ''}: `),
       findings ? someOf(summed(findings).map(finding), '; ') : title,
-      incident.acknowledged && [' ', pill('plain', 'Acknowledged')],
+      incident.acknowledged && [' ', pill('plain', acknowledgedAt(incident.acknowledged))],
       hasLeft && [' ', pill('plain', 'No longer in this list')],
     ],
     findings ? victims(findings) : packets ? counted(packets, 'packet') : '',

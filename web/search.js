@@ -18,7 +18,7 @@ const NAMELESS =
 const FRAGMENTS =
   'Some of these are of IP fragments, whose ports are not known. They may be any connection’s between those addresses.';
 const IN_THE_POOL =
-  'A connection’s first packets, or all of a short one, travel in the pool, which keeps no list of them. It may have been in these.';
+  'A connection’s first packets, or all of a short one, travel in the pool, which keeps no list of them. It may have been in these. Their findings name other connections, unless they are listed above.';
 
 /** @typedef {import('./search_query.js').Wanted} Wanted */
 

@@ -2,14 +2,14 @@
 
 import {getVerdicts, grewSince, repeat} from './api.js';
 import {byId, html, note, show} from './dom.js';
-import {counted, moment, percent} from './format.js';
+import {moment} from './format.js';
 import {isBehind, onFreshness} from './freshness.js';
 import {drawHistory} from './history.js';
 import {IncidentSet} from './incident_set.js';
 import {drawPath} from './path.js';
 import {gapNotes, isWhole} from './proof.js';
 import {linkHere, noteHarm, route} from './route.js';
-import {aboutFindings, aboutIncident, adviceBox, finding, isLastingDoubt, summed} from './words.js';
+import {aboutFindings, aboutIncident, adviceBox, bothShares, checkedInFull, finding, isLastingDoubt, summed} from './words.js';
 
 // Each type is read apart, so that a flood of one cannot hide another.
 const MOST_OF_A_TYPE = 1000;
@@ -77,7 +77,7 @@ function noHarm(carried, span, unverified) {
   }
   const quiet =
     unverified.length > 0 &&
-    ' In quiet or noisy moments only the checkpoints’ records show this; timing did not confirm it.';
+    ' For some packets only the checkpoints’ records show this; timing did not confirm it.';
   return adviceBox({
     tone: 'good',
     title: `No tampering in ${span.words}`,
@@ -90,7 +90,7 @@ function noHarm(carried, span, unverified) {
 function lately({recent, last_time, freshness}) {
   if (!recent || freshness.behind || isBehind()) return '';
   if (recent.coverage !== null) {
-    return `${percent(recent.coverage)} of ${counted(recent.packets, 'packet')} were checked in full in the last one to two minutes.`;
+    return `${checkedInFull(recent)} in the last one to two minutes. ${bothShares(recent)}`;
   }
   return last_time ? `Idle. Its last verdict is of ${moment(last_time)}.` : 'It has carried no packets.';
 }

@@ -1,7 +1,7 @@
 // What findings and reasons mean to a tenant, and what to do about them: docs/reference/verdicts.md.
 
 import {html} from './dom.js';
-import {connection, counted, rate} from './format.js';
+import {connection, counted, isStray, percent, rate} from './format.js';
 
 // A chain that loses this share of its packets has more than a network's ordinary loss.
 export const HEAVY_DROP_RATE = 0.001;
@@ -15,30 +15,51 @@ export const TONES = {clean: 'good', tampered: 'bad', unverifiable: 'warn'};
 /** @type {(name: string) => string} */
 const stop = (name) => name.replace(/^tagger(?=\[|$)/, 'the entry').replace(/^exit(?=\[|$)/, 'the exit');
 
-/** @type {(found: {kind: Kind, where: string}) => string} */
-function deed({kind, where}) {
-  if (kind === 'reroute') return `sent around ${where.replaceAll(',', ' and ')}`;
+/** Whether a reroute there may be of a packet that reached the function against its selector.
+ * @type {(where: string, settings?: Chain) => boolean} */
+const maySelect = (where, settings) => !settings || settings.functions.some(({name, select}) => name === where && select);
+
+/** @type {(found: {kind: Kind, where: string, congestion?: boolean}, settings?: Chain) => string} */
+function deed({kind, where, congestion}, settings) {
+  if (kind === 'reroute')
+    return `sent around ${where.replaceAll(',', ' and ')}${maySelect(where, settings) ? ', or to it against a selector' : ''}`;
   const ends = where.split('>').map(stop);
-  return `${DONE[kind]} ${ends.length === 2 ? `between ${ends.join(' and ')}` : `inside ${where}`}`;
+  const done = kind === 'drop' && !congestion ? 'dropped or late' : DONE[kind];
+  return `${done} ${ends.length === 2 ? `between ${ends.join(' and ')}` : `inside ${where}`}`;
+}
+
+/** @type {(found: Finding, readings: string[]) => string} */
+const findingWith = (found, readings) =>
+  `${counted(found.packets + (found.sequels ?? 0), 'packet')} ${deed(found, found.settings)}` +
+  (found.congestion ? ' by congestion' : '') +
+  (found.switched ? ', perhaps by the switch in its own job' : '') +
+  (found.sequels ? ` (${found.sequels} perhaps part of a deed already told)` : '') +
+  (readings.length > 0 ? `, or perhaps ${readings.join(', or ')}` : '') +
+  (found.explained_by ? `, which allowing ${found.explained_by.join(' and ')} would explain` : '');
+
+/** @type {(found: Finding) => string[]} */
+const otherReadings = ({or = [], settings}) => or.map((other) => deed(other, settings));
+
+/** @type {(found: Finding) => string} */
+export const findingInFull = (found) => findingWith(found, otherReadings(found));
+
+/** Short enough for a headline.
+ * @type {(found: Finding) => string} */
+export function finding(found) {
+  const readings = otherReadings(found);
+  return findingWith(found, readings.length > 1 ? [`one of ${readings.length} other readings`] : readings);
 }
 
 /** @type {(found: Finding) => string} */
-export const finding = (found) =>
-  `${counted(found.packets + (found.sequels ?? 0), 'packet')} ${deed(found)}` +
-  (found.congestion ? ' by congestion' : '') +
-  (found.sequels ? ` (${found.sequels} perhaps part of a deed already told)` : '') +
-  (found.or?.length ? `, or perhaps ${found.or.map(deed).join(', or ')}` : '') +
-  (found.explained_by ? `, which allowing ${found.explained_by.join(' and ')} would explain` : '');
-
-/** @type {(found: Finding) => string} */
-export const victim = (found) => connection(found) ?? 'several connections';
+export const victim = (found) => connection(found) ?? 'connection not named';
 
 /** Sums findings of one kind and place, whatever their connection.
  * @type {(findings: Finding[]) => Finding[]} */
 export const summed = (findings) =>
-  [...Map.groupBy(findings, (found) => JSON.stringify([found.kind, found.where, found.or, found.congestion])).values()].map(
+  [...Map.groupBy(findings, (found) => JSON.stringify([found.kind, found.where, found.or, found.congestion, found.switched, found.explained_by])).values()].map(
     (same) => ({
       ...same[0],
+      settings: same.every(({settings}) => settings) ? same[0].settings : undefined,
       packets: same.reduce((sum, {packets}) => sum + packets, 0),
       sequels: same.reduce((sum, {sequels}) => sum + (sequels ?? 0), 0),
     }),
@@ -61,10 +82,15 @@ const KINDS = {
     `Assume that they went through unfiltered, and check the hosts that received them. ${REPORT}`,
   ],
   drop: [
-    'These packets went in there and never came out, and no function’s policy explains it. ChainWitness proves the loss, but not its motive.',
+    'These packets went in there and did not come out in time, and no function’s policy explains it. They were lost, or held past a limit of 0.4 to 3 s, as when they wait for an answer to ARP. ChainWitness cannot tell the motive.',
     'Any network loses a few packets. If the loss is over 0.1% of the chain’s, or keeps hitting one connection, send this page’s link to your provider, and ask for the cause.',
   ],
 };
+
+const AGAINST_A_SELECTOR = [
+  'Either these packets reached a function whose selector excludes them, or they turned up beyond one that should have had them, without coming out of it.',
+  `Compare their connection with the function’s selector of that time. If it should have had them, assume that they went through unfiltered. ${REPORT}`,
+];
 
 const CONGESTION = {
   meaning: 'A queue that your provider has declared on that link counted at least as many losses at that time.',
@@ -90,7 +116,11 @@ export function aboutFindings(findings, dropRate) {
   const places = gravest(findings);
   const [worst, title] = [places[0], places.map(finding).join('; ')];
   if (worst.congestion) return {tone: 'plain', title, ...CONGESTION};
-  const [meaning, action] = KINDS[worst.kind];
+  const maybeSelected = worst.kind === 'reroute' && places.some(({where, settings}) => maySelect(where, settings));
+  const [likeliest, action] = maybeSelected ? AGAINST_A_SELECTOR : KINDS[worst.kind];
+  const meaning =
+    (places.some(({or}) => or?.length) ? `The evidence allows more than one reading. The likeliest: ${likeliest}` : likeliest) +
+    (places.some(({switched}) => switched) ? ' That link has a switch, which drops or copies some frames in its own job.' : '');
   /** @type {Advice} */
   const advice = {tone: 'bad', title, meaning, action};
   if (worst.kind !== 'drop' || dropRate === undefined) return advice;
@@ -114,32 +144,32 @@ const IF_REPEATED =
 const REASONS = {
   too_few_carriers: [
     'Too quiet to confirm',
-    'The proof travels in the timing of the packets that follow, and too few followed, or the chain’s settings let none be delayed.',
-    'Nothing. This is normal on a quiet chain and just before a pause. Steady traffic of 25 packets a second is enough, or a busier chain with the same entry and exit.',
+    'The proof travels in the timing of the packets that follow, and too few followed.',
+    'Nothing. This is normal on a quiet chain and just before a pause. Steady traffic of 25 packets a second is usually enough, and a path with much jitter needs more.',
   ],
   timing_noise: [
     'Timing was disturbed',
-    'Enough packets followed to carry the proof, but something in the chain blurred their timing: congestion, a stall or deliberate jamming.',
+    'Enough packets followed to carry the proof, but their timing did not confirm it. Congestion, a stall or deliberate jamming can cause that.',
     'Nothing, if it is brief. If it lasts, ask your provider what delays this chain, and whether to raise its max_delay.',
   ],
   no_evidence: [
     'Evidence was missing',
-    'The records needed to check these packets could no longer be had.',
+    'The records needed to check these packets could no longer be had, or a finding in another block may be about one of them.',
     IF_REPEATED,
   ],
   unchecked_change: [
     'A change could not be checked',
-    'A function changed or answered a packet, and ChainWitness cannot tell whether it was allowed to.',
+    'A function or a router may have changed or answered a packet, and ChainWitness cannot tell whether it was allowed to.',
     IF_REPEATED,
   ],
   tap_overflow: [
     'A checkpoint was overloaded',
-    'ChainWitness’s own checkpoint lost packets, so their absence accuses no one.',
+    'ChainWitness’s own checkpoint lost packets, or let some pass unrecorded, so a difference there accuses no one.',
     IF_REPEATED,
   ],
   tap_blind: [
     'A checkpoint was not recording',
-    'ChainWitness’s own checkpoint has no sure record of this time. That happens when it starts or is down, when the chain’s key or settings change, when it runs out of room, and when traffic gets past it unseen.',
+    'ChainWitness’s own checkpoint has no sure record of this time. That happens when it starts or is down, when the chain’s key or settings change, when it or its verifier runs out of room, and when traffic gets past it unseen.',
     IF_REPEATED,
   ],
   tagger_restarted: [
@@ -154,7 +184,7 @@ const REASONS = {
   ],
   late_or_injected: [
     'Late or injected packets',
-    'Extra packets arrived. They may be late ones of yours, or forged.',
+    'Extra packets arrived at that time, on this connection or another. They may be late ones of yours, or forged.',
     IF_REPEATED,
   ],
   chain_removed: [
@@ -165,12 +195,17 @@ const REASONS = {
   identical_copies: [
     'Identical packets',
     'These packets have exact twins in other blocks, and the evidence cannot say which copy was which.',
-    'Look for a tampered block at the same time: its finding may belong here.',
+    'Look for a tampered block at the same time: if there is one, its finding may belong here.',
   ],
   function_silent: [
     'A function let nothing out',
     'It dropped everything, or was stalled.',
     'If you did not mean to block this traffic, check the function’s rules and health.',
+  ],
+  misaddressed: [
+    'Frames were misaddressed',
+    'Frames were addressed to nobody of the chain, or to more than its next stage, so the switch may rightly have dropped or copied them.',
+    'If it keeps happening, check the sender’s routes and neighbours, and send this page’s link to your provider.',
   ],
   verdicts_lost: [
     'Verdicts were lost',
@@ -179,13 +214,41 @@ const REASONS = {
   ],
 };
 
+/** `too_few_carriers` has these causes too.
+ * @type {Record<'ownPackets' | 'noDelay' | 'unknown', [string, string, string]>} */
+const NO_CARRIERS = {
+  ownPackets: ['A function’s own packets', 'A function sent these, as its settings allow. No proof covers such packets.', 'Nothing.'],
+  noDelay: [
+    'Settings let no packet carry the proof',
+    'The proof travels in slight delays of packets. This chain has carries = "none", so none of its own are delayed, and no other chain’s carried it.',
+    'Nothing, if that is meant. To have these blocks confirmed, ask your provider to change that setting.',
+  ],
+  unknown: [
+    'Too few packets carried the proof',
+    'The proof travels in slight delays of the packets that follow. Too few followed, or the chain’s settings of that time let none be delayed.',
+    'Nothing. If it lasts under steady traffic, ask your provider about the chain’s setting “carries”.',
+  ],
+};
+
+/** @type {(about: Verdict | Incident) => [string, string, string]} */
+function wordsForReason(about) {
+  const {reason = '', settings} = about;
+  if (reason === 'too_few_carriers') {
+    if ('block' in about && isStray(about)) return NO_CARRIERS.ownPackets;
+    if (!settings) return NO_CARRIERS.unknown;
+    if (settings.carries === 'none') return NO_CARRIERS.noDelay;
+  }
+  return REASONS[reason] ?? [reason.replaceAll('_', ' '), '', IF_REPEATED];
+}
+
 /** @type {(about: Verdict | Incident) => Advice} */
-export function aboutReason({reason = '', where, contents}) {
-  const [title, cause, action] = REASONS[reason] ?? [reason.replaceAll('_', ' '), '', IF_REPEATED];
+export function aboutReason(about) {
+  const {reason, where, contents} = about;
+  const [title, cause, action] = wordsForReason(about);
   const intact = contents === 'intact';
   const checked = intact
-    ? 'The checkpoints’ records were still compared, and show no difference.'
-    : 'Nothing shows tampering, but it cannot be ruled out.';
+    ? 'The checkpoints’ records were still compared, and show no difference but what the settings allow.'
+    : 'This is no finding of tampering, but it cannot be ruled out.';
   return {
     tone: intact && reason === 'too_few_carriers' ? 'plain' : 'warn',
     title: where ? `${title} (at ${stop(where)})` : title,
@@ -194,21 +257,36 @@ export function aboutReason({reason = '', where, contents}) {
   };
 }
 
+/** Which functions saw a clean block's packets, which are named `them`.
+ * @type {(them: string, settings?: Chain) => string} */
+function whoSaw(them, settings) {
+  if (!settings) return `The functions saw ${them} as far as the chain’s settings of that time sent them there.`;
+  const exceptions = settings.functions.flatMap(({name, select, directions}) => {
+    const way = directions?.length === 1 && (settings.entry?.directions?.length ?? 1) > 1 && directions[0];
+    return [
+      select && `${name} did not see any that are outside its selector, “${select.join('” or “')}”`,
+      way && `${name} saw only those that went ${way}`,
+    ].filter(Boolean);
+  });
+  return exceptions.length === 0
+    ? `Every function saw ${them}.`
+    : `Each function saw ${them} only as far as its settings ask: ${exceptions.join('; ')}.`;
+}
+
 /** @type {(verdict: Verdict) => Advice} */
 export function aboutVerdict(verdict) {
   if (verdict.verdict === 'tampered') return aboutFindings(verdict.findings);
   if (verdict.verdict === 'unverifiable') return aboutReason(verdict);
-  const {packets, policy_drops: blocked, dropped_by: by = 'a function'} = verdict;
-  if (blocked >= packets) {
+  const {packets, policy_drops: blocked, dropped_by: by = 'a function', settings} = verdict;
+  if (packets > 0 && blocked >= packets) {
     const meaning = `None of these packets left the chain: all were dropped, most or all by ${by}, as its settings allow.`;
     return {tone: 'plain', title: 'Blocked by policy', meaning, action: `If you did not mean to block them, check the rules of ${by}.`};
   }
-  const seen = blocked > 0 ? `${counted(blocked, 'packet')} of these went no further than a function that may drop. Every function saw the rest` : 'Every function saw these packets';
+  const seen = blocked > 0 ? `${counted(blocked, 'packet')} of these went no further than a function that may drop. ${whoSaw('the rest', settings)}` : whoSaw('these packets', settings);
   return {
     tone: 'good',
     title: blocked > 0 ? 'Untouched, but partly blocked by policy' : 'Untouched',
-    meaning:
-      `${seen}, and a proof carried in the timing of later packets shows that they left the chain as they came, but for what its settings allow.`,
+    meaning: `${seen} A proof carried in the timing of later packets shows that they left the chain as they came, but for what its settings allow.`,
     action: 'Nothing.',
   };
 }
@@ -243,6 +321,15 @@ export function aboutIncident(incident) {
   }
   return {tone: 'plain', title: incident.change ?? incident.summary, meaning: '', action: ''};
 }
+
+/** Coverage is the share of packets times the share of time, so it names both where time was missed.
+ * @type {(counts: Coverage) => string} */
+export const bothShares = ({packet_coverage: ofPackets, watched = 1}) =>
+  watched < 1 ? `Of those that were counted it is ${percent(ofPackets ?? 0)}, but only ${percent(watched)} of the time was watched.` : '';
+
+/** @type {(counts: Coverage) => string} */
+export const checkedInFull = ({coverage, packets, watched = 1}) =>
+  `${percent(coverage ?? 0)} of ${watched < 1 ? 'the packets' : counted(packets, 'packet')} were checked in full`;
 
 const BRIEF_MS = 5000;
 

@@ -70,7 +70,7 @@ class Commands(unittest.TestCase):
         line = run("incidents", "--type", "drop", "--chain", "calls").stdout
         self.assertRegex(line, "calls drop: 1 packet dropped between firewall and ids")
         run("acknowledge", line.split()[-1].rstrip("]"), "a\nnote")
-        self.assertIn('acknowledged: "a\\nnote"]', run("incidents", "--type", "drop").stdout)
+        self.assertIn('acknowledged at 1 packet: "a\\nnote"]', run("incidents", "--type", "drop").stdout)
         self.assertEqual(run("incidents", "--type", "drop", "--chain", "calls", "--unacknowledged").stdout, "")
         self.assertIn("pool", [flow["type"] for flow in objects(run("flows", "calls", "--json").stdout)])
         self.assertEqual(run("flows", ODD_NAME).returncode, 0)

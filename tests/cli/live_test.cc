@@ -84,6 +84,10 @@ TEST(ScriptedGateway, IsShownAsCurrentOnlyWhileItIs) {
   EXPECT_EQ(run_python(CW_SOURCE_DIR "/tests/cli/page_currency_check.py"), 0);
 }
 
+TEST(ScriptedGateway, SaysOnlyWhatIsTrueOfABlock) {
+  EXPECT_EQ(run_python(CW_SOURCE_DIR "/tests/cli/page_truth_check.py"), 0);
+}
+
 TEST(ScriptedGateway, IsShownWholeOnAnyScreen) {
   EXPECT_EQ(run_python(CW_SOURCE_DIR "/tests/cli/page_details_check.py"), 0);
 }

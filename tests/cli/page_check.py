@@ -79,12 +79,12 @@ class Page(Browser):
 
     def check_links_to_an_incident_and_a_block(self) -> None:
         self.visit("chain=calls&type=drop")
-        self.press("#incidents a", "1 packet dropped between firewall and ids")
+        self.press("#incidents a", "1 packet dropped or late between firewall and ids")
         self.browser.refresh()
         self.press("#detail a.row", "1 packet dropped")
         self.browser.refresh()
         self.see("#detail-title", "A block of calls")
-        self.see("#detail dl", "1 packet dropped between firewall and ids")
+        self.see("#detail dl", "1 packet dropped or late between firewall and ids")
         self.picture("block")
         self.key(Keys.ESCAPE)
         wait_for("no panel", lambda: "block=" not in self.browser.current_url)

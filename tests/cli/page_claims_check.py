@@ -16,7 +16,7 @@ HARMED = "[data-outcomes=tampered]"
 
 def chain(number: int, name: str, tenant: str = "acme") -> Any:
     functions = [{"name": name, "may_drop": False, "may_send": False} for name in ("fw", "ids")]
-    known = {"last_time": ago(1), "latest": {}, "freshness": CURRENT}
+    known = {"last_time": ago(1), "latest": {}, "freshness": CURRENT, "settings_version": 1}
     return {"id": number, "name": name, "tenant": tenant, "functions": functions, "removed": False} | known
 
 

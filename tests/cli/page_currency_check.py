@@ -82,6 +82,7 @@ class Currency(Scripted):
         total = {"packets": 9, "clean": 9, "tampered": 0, "unverifiable": 0, "coverage": 1}
         self.report = {
             "month": "2027-01",
+            "made_at": ago(0),
             "sum": {"total": total, "intact": 0, "found": {"drop": 3, "modify": 25, "inject": 0, "reroute": 0}},
             "incidents": [incident(n) for n in range(25)] + [incident(99, type="coverage_lost")],
             "incident_counts": {"critical": {"tampering": 25}, "warning": {"coverage_lost": 1}},

@@ -41,6 +41,7 @@ def incident(number: int, kind: str = "modify", where: str = "fw>ids", **members
         "first_time": ago(60),
         "last_time": ago(60),
         "severity": "critical",
+        "settings_version": 1,
         "summary": f"number {number}",
         "findings": [{"kind": kind, "packets": 1, "where": where}],
     } | members

@@ -16,14 +16,6 @@ struct AcknowledgeOptions {
   bool note_only = false;
 };
 
-std::string describe_covered(const nlohmann::json& acknowledgement) {
-  if (!acknowledgement.contains("seen_packets")) return "";
-  const auto seen = acknowledgement["seen_packets"].get<uint64_t>();
-  const auto since = acknowledgement.value("packets_since", uint64_t{0});
-  return fmt::format(" at {} packet{}{}", seen, seen == 1 ? "" : "s",
-                     since == 0 ? "" : fmt::format(", {} more since", since));
-}
-
 // A repeat does no harm, so each gateway gets a try.
 Result<int> acknowledge(const AcknowledgeOptions& options) {
   const auto client = options.gateway.connect();
@@ -51,6 +43,14 @@ Result<int> acknowledge(const AcknowledgeOptions& options) {
 }
 
 }  // namespace
+
+std::string describe_covered(const nlohmann::json& acknowledgement) {
+  if (!acknowledgement.contains("seen_packets")) return "";
+  const auto seen = acknowledgement["seen_packets"].get<uint64_t>();
+  const auto since = acknowledgement.value("packets_since", uint64_t{0});
+  return fmt::format(" at {} packet{}{}", seen, seen == 1 ? "" : "s",
+                     since == 0 ? "" : fmt::format(", {} more since", since));
+}
 
 void add_acknowledge(CLI::App& app) {
   const auto options = std::make_shared<AcknowledgeOptions>();

@@ -111,7 +111,7 @@ class IncidentPrinter {
     seen.shown_at = now_;
     const std::string owner = incident.contains("tenant") ? text_at(incident, "tenant") + "/" : "";
     const std::string note = incident.contains("acknowledged")
-                                 ? ", acknowledged: " + incident["acknowledged"].at("note").dump()
+                                 ? fmt::format(", acknowledged{}: {}", describe_covered(incident["acknowledged"]), incident["acknowledged"].at("note").dump())
                                  : "";
     fmt::print("{} {}{} {}: {} [{}, id {}{}]\n", text_at(incident, "last_time"), owner,
                text_at(incident, "chain"), text_at(incident, "type"), text_at(incident, "summary"),

@@ -2,6 +2,7 @@
 
 #include "base/legs.h"
 #include "base/text.h"
+#include "control/chain_settings.h"
 
 namespace cw::node::tenant {
 namespace {
@@ -45,6 +46,7 @@ Json settings_json(const pb::Chain& chain) {
             {"exit", stage_json(chain, exit_stage(chain))},
             {"settings_version", chain.version()},
             {"removed", chain.removed()}};
+  if (chain.carries() != pb::CARRIES_ALL) json["carries"] = control::carries_name(chain.carries());
   if (chain.staged()) json["staged"] = true;
   return json;
 }
