@@ -114,8 +114,8 @@ Status add_acknowledgement(const pb::Acknowledge& asked, pb::Incident& incident)
   if (!(asked.keeps_all() ? has_room(next, earlier, given.of_provider()) : push_out_own(given, earlier)))
     return fail(Code::kConflict, "the incident has no room for another note; replace one");
   if (!given.note_only()) {
-    *(given.of_provider() ? incident.mutable_provider_acknowledgement() : incident.mutable_acknowledgement()) =
-        next;
+    *(given.of_provider() ? incident.mutable_provider_acknowledgement()
+                          : incident.mutable_acknowledgement()) = next;
   }
   incident.mutable_earlier_notes()->Assign(earlier.begin(), earlier.end());
   if (ids.size() == kIdsKept) ids.erase(ids.begin());

@@ -3,8 +3,8 @@
 #include "ledger/chain_list.h"
 #include "ledger/withdrawals.h"
 
-// An acknowledgement covers what its author saw, and erases no note or author but the one that it names. The provider's
-// counts only for the provider.
+// An acknowledgement covers what its author saw, and erases no note or author but the one that it names. The
+// provider's counts only for the provider.
 namespace cw::ledger {
 
 inline constexpr size_t kMaxNoteBytes = 1000;

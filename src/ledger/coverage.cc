@@ -17,13 +17,6 @@ void turn_minute(Nanos time, pb::ChainHead& head) {
   head.set_minute_began(time);
 }
 
-// While only another tap is blind, the tagger's blocks count the packets.
-bool is_of_unwatched_time(const Verdict& verdict) {
-  const bool is_of_tagger = verdict.where == "tagger" || verdict.where.starts_with("tagger[");
-  return verdict.open_ended ||
-         (verdict.flow == kStrayFlow && verdict.reason == Reason::kTapBlind && is_of_tagger);
-}
-
 // Several records may tell of one time. Returns how much of [first, last] is news.
 Nanos extend(pb::DateSpan& known, Nanos first, Nanos last) {
   const Nanos overlap = std::min(last, known.last()) - std::max(first, known.first());
@@ -55,12 +48,17 @@ Nanos watch_until(Nanos first, Nanos last, pb::ChainHead& head) {
 
 }  // namespace
 
+bool tells_of_blind_tagger(const Verdict& verdict) {
+  return verdict.flow == kStrayFlow && verdict.reason == Reason::kTapBlind &&
+         (verdict.where == "tagger" || verdict.where.starts_with("tagger["));
+}
+
 void count_time(const Verdict& verdict, pb::ChainHead& head) {
   const Nanos last = std::max<Nanos>(bounded(verdict.last_time), 0);
   const Nanos first = verdict.first_time > 0 ? std::min(verdict.first_time, last) : last;
   const auto milliseconds = [&](Nanos span) { return last / kMillisecond - (last - span) / kMillisecond; };
   pb::Coverage part;
-  if (is_of_unwatched_time(verdict)) {
+  if (verdict.open_ended || tells_of_blind_tagger(verdict)) {
     part.set_unwatched_ms(milliseconds(extend(*head.mutable_unwatched(), first, last)));
     add_to_minutes(part.unwatched_ms(), last, head);
   }

@@ -8,6 +8,9 @@ namespace cw::ledger {
 void count_coverage(const Verdict& verdict, pb::ChainHead& head);
 void count_coverage(const Verdict& verdict, pb::Coverage& coverage);
 
+// Nobody counted the packets of its time. While only another tap is blind, the tagger's blocks do.
+bool tells_of_blind_tagger(const Verdict& verdict);
+
 // Counts a verdict's time in the head's totals and its open hour. Time is watched while blocks have packets,
 // and unwatched where a record says that a tagger may have missed some. Idle time is neither, so it cannot
 // dilute an outage.

@@ -137,7 +137,8 @@ TEST_F(Acknowledgements, N2343_AreNotSavedOnceTheirTokenMayHaveBeenWithdrawn) {
 
 TEST_F(Acknowledgements, N2627_ForWhichThereIsNoRoomAreAConflict) {
   for (const std::string name : {"a", "b", "c", "d", "e", "f"})
-    EXPECT_EQ(put({{"note", std::string(ledger::kMaxNoteBytes, 'x')}}, add_key(name)), name == "f" ? 409 : 200);
+    EXPECT_EQ(put({{"note", std::string(ledger::kMaxNoteBytes, 'x')}}, add_key(name)),
+              name == "f" ? 409 : 200);
   EXPECT_EQ(put({{"note", ""}}, "f"), 200);
 }
 

@@ -10,8 +10,9 @@ using Json = ApiReader::Json;
 
 std::string hour_line(const Json& hour) {
   const double unwatched = 1 - hour.at("total").value("watched", 1.0);
-  return fmt::format("{} {}{}", hour.at("hour").get<std::string>(), describe_counts(hour),
-                     unwatched > 0 ? fmt::format("; {:.3g}% of the time was not watched", 100 * unwatched) : "");
+  return fmt::format(
+      "{} {}{}", hour.at("hour").get<std::string>(), describe_counts(hour),
+      unwatched > 0 ? fmt::format("; {:.3g}% of the time was not watched", 100 * unwatched) : "");
 }
 
 }  // namespace

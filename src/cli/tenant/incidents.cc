@@ -110,9 +110,11 @@ class IncidentPrinter {
     seen.gist = gist_of(incident);
     seen.shown_at = now_;
     const std::string owner = incident.contains("tenant") ? text_at(incident, "tenant") + "/" : "";
-    const std::string note = incident.contains("acknowledged")
-                                 ? fmt::format(", acknowledged{}: {}", describe_covered(incident["acknowledged"]), incident["acknowledged"].at("note").dump())
-                                 : "";
+    const std::string note =
+        incident.contains("acknowledged")
+            ? fmt::format(", acknowledged{}: {}", describe_covered(incident["acknowledged"]),
+                          incident["acknowledged"].at("note").dump())
+            : "";
     fmt::print("{} {}{} {}: {} [{}, id {}{}]\n", text_at(incident, "last_time"), owner,
                text_at(incident, "chain"), text_at(incident, "type"), text_at(incident, "summary"),
                text_at(incident, "severity"), text_at(incident, "id"), note);

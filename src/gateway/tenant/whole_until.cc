@@ -3,6 +3,7 @@
 
 #include "gateway/tenant/whole_until.h"
 
+#include "ledger/coverage.h"
 #include "ledger/zone.h"
 
 namespace cw::node::tenant {
@@ -13,9 +14,7 @@ constexpr Nanos kRecordWithin = 2 * kSecond;
 constexpr uint32_t kRecordsAtOnce = 1'000;
 
 bool is_of_silent_tagger(const NumberedVerdict& numbered) {
-  const Verdict& verdict = numbered.verdict;
-  return verdict.flow == kStrayFlow && verdict.reason == Reason::kTapBlind &&
-         (verdict.where == "tagger" || verdict.where.starts_with("tagger["));
+  return ledger::tells_of_blind_tagger(numbered.verdict);
 }
 
 struct Silences {
