@@ -19,11 +19,28 @@ bool is_drop(const pb::Incident::Finding& finding) {
   return static_cast<Kind>(finding.kind()) == Kind::kDrop;
 }
 
+// Taps take a change within this time, by their own clocks.
+constexpr Nanos kTimeToTakeSettings = 5 * kSecond;
+
+bool is_under_present_settings(const pb::Chain& chain, const pb::Incident& incident) {
+  return (chain.version() == 1 && chain.instances_version() == 0) ||
+         (chain.changed_at() != 0 && incident.first_time() > chain.changed_at() + kTimeToTakeSettings);
+}
+
+// `settings` is null if they may have changed since.
+bool may_select(const pb::Chain* settings, std::string_view name) {
+  return settings == nullptr || std::ranges::any_of(settings->functions(), [&](const pb::Function& function) {
+           return function.name() == name && !function.select().empty();
+         });
+}
+
 // "altered between ids and the exit"
-std::string deed_of(const pb::Incident::Finding& finding) {
+std::string deed_of(const pb::Incident::Finding& finding, const pb::Chain* settings) {
   const auto kind = static_cast<Kind>(finding.kind());
-  if (kind == Kind::kReroute)
-    return fmt::format("sent around {}", fmt::join(split(finding.where(), ','), " and "));
+  if (kind == Kind::kReroute) {
+    return fmt::format("sent around {}{}", fmt::join(split(finding.where(), ','), " and "),
+                       may_select(settings, finding.where()) ? ", or to it against a selector" : "");
+  }
   const char* done = kind == Kind::kDrop ? "dropped" : kind == Kind::kModify ? "altered" : "injected";
   std::vector<std::string_view> ends = split(finding.where(), '>');
   if (ends.size() != 2) return fmt::format("{} inside {}", done, finding.where());
@@ -32,14 +49,14 @@ std::string deed_of(const pb::Incident::Finding& finding) {
 }
 
 // The likeliest reading comes first.
-std::string summarize_tampering(const pb::Incident& incident) {
+std::string summarize_tampering(const pb::Incident& incident, const pb::Chain* settings) {
   std::map<std::string, uint64_t> deeds;
   std::set<std::string> connections;
   std::set<std::string> others;
   for (const pb::Incident::Finding& finding : incident.findings()) {
-    deeds[deed_of(finding)] += finding.packets();
+    deeds[deed_of(finding, settings)] += finding.packets();
     connections.insert(finding.connection());
-    for (const pb::Incident::Finding& other : finding.others()) others.insert(deed_of(other));
+    for (const pb::Incident::Finding& other : finding.others()) others.insert(deed_of(other, settings));
   }
   std::string text;
   for (const auto& [deed, packets] : deeds)
@@ -55,8 +72,8 @@ std::string summarize_tampering(const pb::Incident& incident) {
                      100 * chain_drop_rate(incident));
 }
 
-void add_tampering(Json& json, const pb::Incident& incident) {
-  json["summary"] = summarize_tampering(incident);
+void add_tampering(Json& json, const pb::Incident& incident, const pb::Chain* settings) {
+  json["summary"] = summarize_tampering(incident, settings);
   if (incident.type() == pb::Incident::FLOW_TAMPERED) {
     json["flow"] = format_flow({incident.log(), incident.flow()});
     json["range"] = {incident.first_block(), incident.last_block()};
@@ -115,9 +132,12 @@ void add_notes(Json& json, const pb::Incident& incident, bool for_provider) {
   std::ranges::stable_sort(all, {}, &pb::Incident::Acknowledgement::time);
   const pb::Incident::Acknowledgement* holding = ledger::acknowledgement_of(incident, for_provider);
   for (const pb::Incident::Acknowledgement* each : all) {
-    if (each != holding && each->note().empty()) continue;
+    if (each != holding && each->by().empty() && each->note().empty()) continue;
     Json& place = each == holding ? json["acknowledged"] : json["other_notes"].emplace_back();
     place = {{"time", format_time(each->time())}, {"by", each->by()}, {"note", each->note()}};
+    if (each->note_only() || !each->has_harm()) continue;
+    place["seen_packets"] = each->harm();
+    place["packets_since"] = std::max(ledger::harm_of(incident), each->harm()) - each->harm();
   }
 }
 
@@ -135,6 +155,8 @@ Json incident_json(const pb::Chain& chain, const pb::Incident& incident, bool fo
             {"end", format_cursor(chain.id(), incident.last_sequence() + 1)},
             {"blocks", incident.blocks()},
             {"packets", incident.packets()}};
+  const pb::Chain* settings = is_under_present_settings(chain, incident) ? &chain : nullptr;
+  if (settings != nullptr) json["settings_version"] = chain.version();
   if (incident.type() == pb::Incident::COVERAGE_LOST) {
     add_lost_coverage(json, incident);
   } else if (incident.type() == pb::Incident::BLACKOUT) {
@@ -144,7 +166,7 @@ Json incident_json(const pb::Chain& chain, const pb::Incident& incident, bool fo
         fmt::format("the chain's verdicts fell behind, and had not caught up after {}",
                     format_duration((incident.last_time() - incident.first_time()) / kSecond * kSecond));
   } else {
-    add_tampering(json, incident);
+    add_tampering(json, incident, settings);
   }
   add_notes(json, incident, for_provider);
   return json;

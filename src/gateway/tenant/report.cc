@@ -34,7 +34,7 @@ void IncidentDigest::add(const FeedItem& item, const std::function<Json()>& json
   const Json whole = json_of();
   Json brief;
   for (const char* member :
-       {"id", "type", "severity", "first_time", "last_time", "summary", "acknowledged"}) {
+       {"id", "type", "severity", "first_time", "last_time", "summary", "reason", "where", "acknowledged"}) {
     if (whole.contains(member)) brief[member] = whole[member];
   }
   bytes_ += dump(brief).size();
