@@ -40,7 +40,8 @@ std::unique_ptr<raft::StateMachine> make_machine(raft::GroupId, const raft::View
 
 void Exchange::respond(http::Response response) {
   status = response.status;
-  body = Json::parse(response.body);
+  text = response.body;
+  if (!response.content_type.starts_with("text/plain")) body = Json::parse(response.body);
   ended = true;
 }
 

@@ -1,6 +1,7 @@
 #include "gateway/tenant/api.h"
 
 #include "base/text.h"
+#include "gateway/tenant/chain_metrics.h"
 #include "gateway/tenant/limits.h"
 #include "gateway/tenant/overview.h"
 #include "gateway/tenant/web_page.h"
@@ -182,6 +183,7 @@ Status TenantApi::list_chains(Call& call) {
   const uint64_t limit = call.params.count("limit", 1, kMaxListedChains).value_or(kMaxListedChains);
   const std::string part_of_name = call.params.text("name_contains").value_or("");
   const auto name = call.params.text("name");
+  const bool as_metrics = call.params.flag("metrics");
   if (Status valid = call.params.status(); !valid) return valid;
 
   std::vector<const pb::ChainRecord*> page;
@@ -203,14 +205,15 @@ Status TenantApi::list_chains(Call& call) {
   work_.charge(call.principal.tenant,
                std::ssize(all) * kWorkPerChainSearched + std::ssize(page) * kWorkPerChainListed);
   read_overview(ledger_, call.share(), page, streams_.synced_at(),
-                [after, more, all_tenants = call.tenant.empty(), scope = call.principal.scope,
+                [after, more, as_metrics, all_tenants = call.tenant.empty(), scope = call.principal.scope,
                  responder = call.responder](Result<Json> overview) {
                   if (!overview) return respond(*responder, overview.error());
                   overview->update({{"cursor", std::to_string(after)},
                                     {"more", more},
                                     {"all_tenants", all_tenants},
                                     {"may_acknowledge", scope >= pb::AccessKey::RESPOND}});
-                  respond(*responder, *overview);
+                  if (!as_metrics) return respond(*responder, *overview);
+                  responder->respond({200, "text/plain; version=0.0.4", chain_metrics(*overview)});
                 });
   return {};
 }

@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "base/verdict_text.h"
 #include "gateway/tenant/incident_query.h"
+#include "gateway/tenant/incident_taps.h"
 #include "ledger/acknowledgement.h"
 #include "ledger/coverage.h"
 #include "ledger/severity.h"
@@ -168,6 +169,7 @@ Json incident_json(const pb::Chain& chain, const pb::Incident& incident, bool fo
   } else {
     add_tampering(json, incident, settings);
   }
+  if (for_provider && settings != nullptr) json["taps"] = taps_json(chain, incident);
   add_notes(json, incident, for_provider);
   return json;
 }
