@@ -134,7 +134,7 @@ function incidentFacts(incident) {
 /** @type {(chain: Chain, incident: Incident, stop: AbortSignal) => HTMLElement} */
 function blocksOf(chain, incident, stop) {
   const {type, start, end, flow} = incident;
-  const verdict = {tampering: 'tampered', drop: 'tampered', congestion: 'tampered', coverage_lost: 'unverifiable'}[
+  const verdict = {tampering: 'tampered', drop: 'tampered', congestion: 'tampered', switched: 'tampered', coverage_lost: 'unverifiable'}[
     /** @type {'drop'} */ (type)
   ];
   return verdictList(

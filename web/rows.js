@@ -12,6 +12,7 @@ export const TYPES = {
   tampering: 'Tampering',
   drop: 'Loss',
   congestion: 'Congestion',
+  switched: 'Switched',
   blackout: 'Blackout',
   all_blocked: 'All blocked',
   coverage_lost: 'Not verified',

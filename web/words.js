@@ -92,6 +92,12 @@ const AGAINST_A_SELECTOR = [
   `Compare their connection with the function’s selector of that time. If it should have had them, assume that they went through unfiltered. ${REPORT}`,
 ];
 
+const SWITCHED = {
+  meaning:
+    'Your provider has declared a switch on that link. A switch drops whole connections, as for a security group, and copies packets while a guest migrates. These look like that, but nothing proves why it happened.',
+  action: 'If that traffic should have passed, check your security groups, and then ask your provider.',
+};
+
 const CONGESTION = {
   meaning: 'A queue that your provider has declared on that link counted at least as many losses at that time.',
   action: 'If it keeps happening, send less or ask for more capacity.',
@@ -104,7 +110,7 @@ function gravest(findings) {
   const sums = summed(findings).sort(
     (a, b) =>
       order.indexOf(a.kind) - order.indexOf(b.kind) ||
-      Number(!!a.congestion) - Number(!!b.congestion) ||
+      Number(!!(a.congestion || a.switched)) - Number(!!(b.congestion || b.switched)) ||
       b.packets - a.packets,
   );
   return sums.filter(({kind}) => kind === sums[0].kind);
@@ -116,11 +122,11 @@ export function aboutFindings(findings, dropRate) {
   const places = gravest(findings);
   const [worst, title] = [places[0], places.map(finding).join('; ')];
   if (worst.congestion) return {tone: 'plain', title, ...CONGESTION};
+  if (worst.switched) return {tone: 'plain', title, ...SWITCHED};
   const maybeSelected = worst.kind === 'reroute' && places.some(({where, settings}) => maySelect(where, settings));
   const [likeliest, action] = maybeSelected ? AGAINST_A_SELECTOR : KINDS[worst.kind];
   const meaning =
-    (places.some(({or}) => or?.length) ? `The evidence allows more than one reading. The likeliest: ${likeliest}` : likeliest) +
-    (places.some(({switched}) => switched) ? ' That link has a switch, which drops or copies some frames in its own job.' : '');
+    places.some(({or}) => or?.length) ? `The evidence allows more than one reading. The likeliest: ${likeliest}` : likeliest;
   /** @type {Advice} */
   const advice = {tone: 'bad', title, meaning, action};
   if (worst.kind !== 'drop' || dropRate === undefined) return advice;
@@ -204,7 +210,7 @@ const REASONS = {
   ],
   misaddressed: [
     'Frames were misaddressed',
-    'Frames were addressed to nobody of the chain, or to more than its next stage, so the switch may rightly have dropped or copied them.',
+    'A sender addressed frames to nobody of the chain, or broadcast them, so the switch may rightly have dropped them or flooded them past a function.',
     'If it keeps happening, check the sender’s routes and neighbours, and send this page’s link to your provider.',
   ],
   verdicts_lost: [

@@ -79,6 +79,12 @@ class Truth(Scripted):
         self.see("#detail details", "this block’s proof")
         self.assertNotIn("too few", self.texts("#detail-body")[0])
 
+    def test_a_switchs_copy_is_not_called_a_forgery(self):
+        found = [{"kind": "inject", "packets": 1, "where": "fw>ids", "switched": True}]
+        words = self.words_of("tampered", findings=found)
+        self.assertIn("while a guest migrates", words)
+        self.assertNotIn("never sent", words)
+
     def test_every_reason_of_a_live_chain_has_words(self):
         reasons = re.search(r'\[[^][]*"too_few_carriers"[^][]*]', SCHEMA.read_text())[0]
         for reason in sorted(set(json.loads(reasons)) - {"not_captured"}):
