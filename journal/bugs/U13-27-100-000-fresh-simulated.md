@@ -61,6 +61,6 @@ One of 3,000 on earlier code failed too, 81100000812: an injection is excused 4 
 **The one wrong answer,** traced by a study (a model). In 82200009842 the wall clock had stepped back. A new owner took a stray from the checkpoint as dated by today's clock, and so told it before a time that readers had been given as complete. It now goes by the checkpoint's clock.
 
 A developer (a model) then played all 15 seeds that are named above. Nine pass, some only because their stories have moved. Three doubt too much ([N1802](N1802-needless-doubt-in-a-sweep.md)). In three a deed has no finding of its own, and lies in a verdict of unknown contents ([N4300](N4300-deed-beside-overflow-only-doubted.md)).
-This closes the seeds that are known. It does not show that every fresh seed passes.
+All of 2,800 fresh seeds from 93100000000 passed. At the old rate that is likely anyway, so this closes the known seeds, and does not show that every fresh one passes.
 
 **Test.** `Simulations.U13_Date*` failed without the fix in the study's run. `Simulations.U13_VouchForNoDeed*` holds the others to those two kinds of fault.
