@@ -41,3 +41,4 @@ States are asked of the taps when they are read. Through heartbeats they would b
 No version tells a verifier that a tap lacks a row. So a `put` waits until the taps have saved it, and a tap that starts from its disk is blind until the cluster answers. A guest that is started against a failed `put` reads `inject`.
 
 **Measured.** `tests/bugs/kernel/guests_come_and_go.py`, with a put and a delete each second: 80 of 80 drops on the two end links were told, under one version, and no packet was of unknown contents.
+On a two-way chain of two functions, with a new key halfway, two runs of 30 s each told 300 of 300.

@@ -13,4 +13,4 @@ Class: CLEAN
 
 A name that the tap has never found stays blind, with an incident. Nothing tells it from a slip in the settings, which would accuse honest links. A guest that has yet to come is a row of a set, and is idle from the start.
 
-**Test.** `PortsTest.P1_*`, and `tests/bugs/kernel/guests_come_and_go.py`. With `--names` that script fails on ee3e5331. The library tests use new options, and were not run on it.
+**Test.** `PortsTest.P1_*`, and `tests/bugs/kernel/guests_come_and_go.py`. With `--names` that script fails on ee3e5331. The library tests fail with the rule taken out.

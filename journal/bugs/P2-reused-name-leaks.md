@@ -13,4 +13,4 @@ Class: SECURITY
 
 A name alone cannot show the change to a tap that has lost its disk, or where both guests' interfaces show one address. The manual says so, and rows are the answer to both.
 
-**Test.** `PortsTest.P2_*`, and `tests/bugs/kernel/guests_come_and_go.py --names`, which fails on ee3e5331. The library tests use new options, and were not run on it.
+**Test.** `PortsTest.P2_*`, and `tests/bugs/kernel/guests_come_and_go.py --names`, which fails on ee3e5331. The library tests fail with the rule taken out.

@@ -18,4 +18,4 @@ Two things keep that rare. Where Linux has tcx, a tap goes ahead of other filter
 **What no count shows.** With nothing before the tap, a frame gets past only by `PACKET_QDISC_BYPASS` or `bpf_redirect_peer`, which take privilege in the tap's own namespace. Whoever has that can put in as many frames as the slack of that moment.
 The counts are then the same as an honest queue's. A steady flow of them is noticed. The manual states this. No card was run.
 
-**Test.** `BalanceTest.U6_*` and `AuditTest.U6_*`. The card's was expected to fail before. The others were not run without the fix.
+**Test.** `BalanceTest.U6_*` and `AuditTest.U6_*`. The card's was expected to fail before. The others fail with their rules taken out.
