@@ -1,6 +1,6 @@
 # G17: A scan can raise a blackout on a chain with over 16 servers on one port, and a short blackout may raise none if connections differ in both server and port.
 
-Status: open
+Status: fixed
 
 Class: WRONG
 
@@ -35,3 +35,8 @@ A chain with over 16 servers on one port can now take such a scan for one, if no
 
 **Reopened** by a second model, from reading. The script's case is mended. But the fix brings back the first bug, as the entry admits: a scan can raise a critical `blackout` on a chain with over 16 servers on one port. And connections that differ in their ports too still have no service in common. No test shows either.
 It was found as: "A short blackout of a pooled chain whose connections all go to different servers may raise no incident."
+
+**What closed it.** If every connection is new, a scan and a dead firewall leave the same evidence, so no guess is right. `PoolServices` is gone, and a `blackout` needs an exact service that had passed. What was withheld is now told as `all_blocked`, which is true of both: `info`, and `warning` after 10 s.
+It becomes a `blackout` under the same id once such a service is blocked. Bursts of probes add up among themselves, and never with other bursts. Appends that an earlier release logged tell nothing new.
+
+**Test.** `NewBlackouts.G17_*`, and both scripts. That of many servers now asks for `all_blocked`. The library tests need the new type, so we did not see them fail.

@@ -1,6 +1,6 @@
 # N2840: If an edge server's taps were removed under an earlier release, its verifier is still given other servers' chains and keys.
 
-Status: open
+Status: fixed
 
 Class: SECURITY
 
@@ -35,3 +35,9 @@ Marking every verifier with no taps would take all real spares away. So the chan
 It is no limit either, since the cluster knows that some tap was removed. It could then give no chain to a verifier that has no taps and is on no ledger's machine, and name it in `status`, until the operator says that it is a spare. No test shows what is left.
 
 **Test of what is left.** `Upgrade.Open_N2840_*`, which is expected to fail. The fix needs a new command for the operator, and was not built.
+
+**What closed it.** If a cluster that an earlier release may have run has any removed node, the upgrade marks every verifier with neither taps nor a ledger node beside it, and logs its name. No new command is needed: the operator removes a true spare, and adds another.
+A cluster that 0.6.0 founded marked its verifiers itself, and has few revisions, so it keeps its spares. The cost is that other clusters have only their ledger machines' spares until then. `status` says when none is left.
+The first releases' `node remove` left no record at all, so a tap that one of those removed is still unknown. They gave every server every key.
+
+**Test.** The same one, which was expected to fail, and `Upgrade.N2840_KeepsASpareIfNoNodeWasRemoved`.

@@ -1,6 +1,6 @@
 # N3241: A first retention time keeps a quiet chain's verdicts from an earlier release, however old, as long as the newest of those.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 73ce32a2.
@@ -24,3 +24,11 @@ In the run that was timed they went after 30 s. With `30d`, a verdict from a yea
 That release has the time index, by which such a window could be cut. No test shows what is left.
 
 **Test of what is left.** `MachineTest.Open_N3241_*`, which is expected to fail.
+
+**What closed it.** Every 10 minutes a tick asks the time index whether a chain has a verdict that is over an hour overdue, which no window of this release has. If so, all that arrived before the retention time expire, and their whole pages go. A page that also has later verdicts goes with its window.
+
+- The plan said that `erase_verdicts` could stop part way. It can, but it takes each flow that it meets out of the window's index, so the verdicts that stay could not have been found by flow. The trim reads the rest of the window, and spares their flows.
+- A row of the time index may straddle the cut. Erasing it would make the next trim take too much, so an expiring window now erases only its own rows.
+- It rounds towards keeping: by the index's second, and a verdict from before the index counts as arriving with the first indexed one. Its only date is its tagger's, by which nothing may be erased. So those of 0.4.0 and earlier stay until the retention time has passed since the upgrade.
+
+**Test.** `LongWindows.N3241_*`. The open test had a verdict from before the index, and that is now tested to stay. The archives in `tests/released` span a minute of the ledger's clock, so they cannot show a trim.

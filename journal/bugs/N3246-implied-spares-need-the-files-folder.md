@@ -1,6 +1,6 @@
 # N3246: Beside a listed spare, the implied ones drop out of the bundles of a restore without the set-up folder, and of `init --data-dir`.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 73ce32a2.
@@ -13,3 +13,5 @@ Nor has any of `init`, if `--data-dir` overrides the settings' `data_dir` (2 run
 **Cause.** `imply_spares` knows of former spares only by their files in `identities`. It looks while the settings are read, so before the flag is applied, and never at the backup's nodes.
 
 **Test.** `tests/bugs/operator/implied_spares_need_the_files_folder.py`, also with `--flag`. Both are expected to fail.
+
+**Fix.** `--data-dir` is applied before the spares are worked out. Those that the folder does not show are kept aside in the settings, and `restore` takes the ones that its backup has. The script's two cases are now marked as fixed.

@@ -1,6 +1,6 @@
 # U20: A search by date misses verdicts if the tagger's and the leader's clocks were both wrong, unless that same leader's has been put right since.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A model that listed what the documents and tests of 27175e74 admit. What follows is from its list, and is not our own run.
@@ -33,3 +33,8 @@ In the script the gateway's and the verifier's clocks are right throughout, so t
 A jump backwards is never an outage. Where it cannot measure, it marks a break, and an answer could say that dates before that are in doubt. Only clocks that are all wrong alike are a limit. No test shows what is left.
 
 **Test of what is left.** `ClockSteps.Open_U20_*`, which is expected to fail.
+
+**What closed it.** The whole jump at a break counts as a possible step. A query also has its gateway's wall clock, and a difference of a second or more counts as a step that is yet to come. Nothing stored changes.
+So a date is missed only if the tagger's and the leader's clocks were wrong, and the leader's and the gateway's still are. No reader can tell those from right ones. The cost is that a period before a full outage, or read through a gateway with a wrong clock, holds that much more.
+
+**Test.** `ClockSteps.U20_*`. The first was expected to fail. The second needs the query's new field, so we did not see it fail.

@@ -27,10 +27,8 @@ node::DataFolder data_folder(const std::string& flag) {
 
 Result<node::Settings> read_cluster(const std::string& file, const std::string& data_dir_flag) {
   const std::optional<node::DataFolder> named = named_data_folder(data_dir_flag);
-  auto settings =
-      node::read_settings(file.empty() ? data_folder(data_dir_flag).settings().string() : file, named);
-  if (settings && named && (file.empty() || !data_dir_flag.empty())) settings->data = *named;
-  return settings;
+  return node::read_settings(file.empty() ? data_folder(data_dir_flag).settings().string() : file, named,
+                             file.empty() || !data_dir_flag.empty());
 }
 
 }  // namespace cw::cli

@@ -85,6 +85,9 @@ struct Settings {
 
   std::vector<NodeSettings> nodes;
 
+  // Implied spares that join `nodes` only if the cluster has had them, which its folder does not show.
+  std::vector<NodeSettings> possible_spares;
+
   // What a new cluster starts with. Set-up makes a token for each tenant.
   std::vector<std::string> tenants;
   std::vector<pb::ChainSpec> chains;

@@ -111,23 +111,24 @@ void imply_spares(Settings& settings, int first_port) {
   for (const NodeSettings& ledger : settings.nodes) {
     if (ledger.role != Role::kLedger || hosts.erase(ledger.host) == 0) continue;
     if (settings.find(ledger.name + "-spare") != nullptr) continue;
-    std::error_code unreadable;
-    if (lists_one && !fs::exists(settings.data.identity(ledger.name + "-spare"), unreadable)) continue;
-    NodeSettings& spare = with_spares.nodes.emplace_back(make_node(
-        ledger.name + "-spare", Role::kVerifier, ledger.host, default_port(Role::kVerifier, first_port)));
+    NodeSettings spare = make_node(ledger.name + "-spare", Role::kVerifier, ledger.host,
+                                   default_port(Role::kVerifier, first_port));
     spare.listen = ledger.listen;
     spare.server = ledger.server;
     spare.zone = ledger.zone;
     spare.implied = true;
-    if (std::ranges::any_of(settings.nodes, std::bind_front(share_a_port, std::cref(spare))))
-      with_spares.nodes.pop_back();
+    if (std::ranges::any_of(settings.nodes, std::bind_front(share_a_port, std::cref(spare)))) continue;
+    std::error_code unreadable;
+    const bool is_wanted = !lists_one || fs::exists(settings.data.identity(spare.name), unreadable);
+    (is_wanted ? with_spares.nodes : with_spares.possible_spares).push_back(std::move(spare));
   }
   if (with_spares.check()) settings = std::move(with_spares);
 }
 
 }  // namespace
 
-Result<Settings> read_settings(const fs::path& path, const std::optional<DataFolder>& default_data) {
+Result<Settings> read_settings(const fs::path& path, const std::optional<DataFolder>& default_data,
+                               bool overrides) {
   auto file = io::TomlReader::open(path);
   if (!file) return file.error();
   const fs::path folder = path.parent_path();
@@ -136,7 +137,7 @@ Result<Settings> read_settings(const fs::path& path, const std::optional<DataFol
   if (data_dir && data_dir->starts_with('~'))
     file->reject("data_dir", "only a shell knows what ~ stands for; write the whole path");
   settings.data.root = (folder / data_dir.value_or(kDefaultDataFolder) / "").lexically_normal();
-  if (!data_dir && default_data) settings.data = *default_data;
+  if ((!data_dir || overrides) && default_data) settings.data = *default_data;
   settings.groups = file->integer("groups", 1, control::kMaxVerdictGroups).value_or(settings.groups);
   settings.replicas = file->integer("replicas", 1, 7).value_or(settings.replicas);
   settings.retention = file->duration("retention").value_or(settings.retention);

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/asio/io_context.hpp>
 #include <fstream>
 #include <ranges>
 
@@ -278,6 +279,23 @@ TEST_F(RestoreTest, RefusesAnotherClustersStoreThatHasOnlyVerdicts) {
   fs::rename(other.data.store("ledger-d"), data_.store("ledger-d"));
   EXPECT_THAT(restore_in_place().error().message, HasSubstr("of another cluster"));
   EXPECT_THAT(open_store(data_, "ledger-d", 0).error().message, HasSubstr("another cluster's store"));
+}
+
+TEST(Liveness, P24_JudgesAPortByTheAddressesThatCanBeReached) {
+  using boost::asio::ip::address_v4;
+  using boost::asio::ip::tcp;
+  boost::asio::io_context context;
+  const tcp::endpoint any_port(address_v4::loopback(), 0);
+  const tcp::socket closed(context, any_port);
+  const tcp::acceptor open(context, any_port);
+  const tcp::endpoint unusable(address_v4::broadcast(), 1);  // The kernel sends nothing there.
+  const PortStates states =
+      try_endpoints({{"stopped", {closed.local_endpoint(), unusable}},
+                     {"running", {closed.local_endpoint(), open.local_endpoint(), unusable}},
+                     {"unknown", {unusable}}});
+  EXPECT_EQ(states.at("stopped"), PortState::kClosed);
+  EXPECT_EQ(states.at("running"), PortState::kOpen);
+  EXPECT_EQ(states.at("unknown"), PortState::kSilent);
 }
 
 TEST_F(RestoreTest, H1101_TakesOnlyClosedPortsForAClusterThatIsDown) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/asio/ip/tcp.hpp>
 #include <functional>
 #include <map>
 #include <set>
@@ -15,6 +16,11 @@ enum class PortState : uint8_t { kOpen, kClosed, kSilent };
 // By "host:port". It connects to all at once, and waits a few seconds at most.
 using PortStates = std::map<std::string, PortState>;
 PortStates try_ports(const std::set<std::string>& addresses);
+
+// The same, once the hosts are resolved. A port is closed if it refuses at each address to which there is a
+// route.
+using Endpoints = std::map<std::string, std::vector<boost::asio::ip::tcp::endpoint>>;
+PortStates try_endpoints(const Endpoints& endpoints);
 
 // Fails unless too few of the cluster's ledger nodes may be running to make a majority. Only a closed port
 // shows that one is not. `former` are the addresses that the restore's sources know. In a new folder, which

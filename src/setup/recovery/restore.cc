@@ -62,8 +62,16 @@ Status check_doubts(const Salvage& salvage, bool force) {
               fmt::join(salvage.doubts(), ".\nAlso, "));
 }
 
+// The folder that would show which implied spares the cluster had may be lost.
+void keep_former_spares(const control::ClusterState& state, Settings& settings) {
+  for (NodeSettings& spare : std::exchange(settings.possible_spares, {})) {
+    if (state.verifiers().contains(spare.name)) settings.nodes.push_back(std::move(spare));
+  }
+}
+
 // Whoever was out in the backup, or has been put out from this folder, gets no certificate and stays out.
 Status leave_out_expelled(control::ClusterState& state, const DataFolder& draft, Restored& restored) {
+  keep_former_spares(state, restored.members);
   auto bars = read_bars(restored.members.data);
   if (!bars) return bars.error();
   for (const NodeSettings& node : restored.members.nodes) {

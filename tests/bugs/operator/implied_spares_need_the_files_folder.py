@@ -4,8 +4,8 @@ out of its bundles. With `--flag`, so does `init` if `--data-dir` overrides the 
 With `--control` the folder is kept, and is the one that the settings name.
 """
 
-# Open: N3246
-# Open: N3246 --flag
+# Fixed: N3246
+# Fixed: N3246 --flag
 
 import shutil
 import sys
