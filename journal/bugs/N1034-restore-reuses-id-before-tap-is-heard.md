@@ -1,6 +1,6 @@
 # N1034: Two restores without the set-up folder can give a chain id again, at odds of n in 4 million for n ids.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 A restore now founds a new incarnation ([incarnations.md](../incarnations.md)), and `tests/bugs/operator/restore_reuses_id_before_tap_is_heard.py` and `Incarnations.GiveNoIdOrVersionTwiceFromOneBackupWhateverTheClockSays` pass. What follows is about the design before that.
@@ -27,3 +27,9 @@ It remains for a server that joined after the backup: [N1124](N1124-restore-reus
 
 **It is no limit.** A second model agrees that 32 bits cannot keep the two apart. But each restore already has a stamp in microseconds, and a cursor that carried it would be refused by the other incarnation.
 That changes a format, which is a cost and no proof. With a clock that went back, 64 random bits would do as well.
+
+**What closed it.** Ids stay 32 bits and may still repeat, but a chain is now known by its id and the stamp of the restore after which it was added. Its cursors and its incidents' ids have both, as `ID-STAMP.SEQUENCE`, and another chain with that id refuses them.
+A tap declines a chain with the id of one that it has inherited and another stamp, and keeps forwarding its own. The plan was to use `added_at`, but that would have changed the cursors which 0.6.0 has given out. Chains that it added have no stamp, and so differ from all that have one.
+A bare `chain_id` is still only a number.
+
+**Test.** `FeedCursors.N1034_*` and `Incarnations.N1034_*`. They replace the open test, which asked that the numbers never repeat. They need the new field, so we did not see them fail without the fix.

@@ -1,6 +1,6 @@
 # N2341: `chain apply --wait` exits 0 though some instances of a stage, or a staged chain's taps, cannot watch the chain.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs.
@@ -25,3 +25,7 @@ So one tap of each stage is enough, and a staged chain is left to `chain check`.
 It was found as: "`chain apply --wait` exits 0 for a chain in the kernel that its taps cannot watch."
 
 **Test of what is left.** `tests/bugs/operator/mistyped_instance_counts_as_ready.py`, which is expected to fail.
+
+**What closed it.** `--wait` needs every point of every instance, staged or not. `chain apply --wait --allow-absent` has the former rule, for guests that are yet to come, and the pilots use it.
+
+**Test.** The same script, which was expected to fail. It now also tries the flag.

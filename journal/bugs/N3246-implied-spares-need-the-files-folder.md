@@ -14,4 +14,5 @@ Nor has any of `init`, if `--data-dir` overrides the settings' `data_dir` (2 run
 
 **Test.** `tests/bugs/operator/implied_spares_need_the_files_folder.py`, also with `--flag`. Both are expected to fail.
 
-**Fix.** `--data-dir` is applied before the spares are worked out. Those that the folder does not show are kept aside in the settings, and `restore` takes the ones that its backup has. The script's two cases are now marked as fixed.
+**Fix.** `--data-dir` is applied before the spares are worked out. Those that the folder does not show are kept aside in the settings, and `restore` takes the ones that its backup has. That was the plan, and the script still failed: an implied spare joins only when it first runs.
+So with the folder lost, `restore` takes all that were not removed. A cluster that never had them then gains them, on machines that have every key anyway. The script's two cases are now marked as fixed.

@@ -43,6 +43,7 @@ constexpr auto kRules = std::to_array<Rule>({
     {control::kRevision,      "ask for the revision",  kGateway,            kLedger},
     {control::kStatus,        "read the status",       kGateway,            kLedger},
     {control::kUnheard,       "ask who has heard",     kGateway,            kLedger},
+    {control::kChanges,       "read old changes",      kGateway,            kLedger},
     {control::kAudit,         "read an audit trail",   kGateway,            kLedger},
     {control::kOfferToPush,   "offer to push",         kGateway,            kLedger},
     {control::kPresence,      "ask who is up",         kLedger,             kLedger},

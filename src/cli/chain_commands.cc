@@ -334,9 +334,17 @@ void add_chain_commands(CLI::App& app) {
   apply.get_option("--if-version")->check([](const std::string& text) {
     return text.empty() ? "it is empty" : "";
   });
-  on_operator_run(apply, [path, dry_run, version, wait = add_wait(apply)](OperatorClient& client) {
+  const CLI::Option* wait = add_wait(apply);
+  const CLI::Option* absent =
+      apply.add_flag("--allow-absent")
+          ->needs("--wait")
+          ->description("Wait for the interfaces of only one instance of each stage, and of no staged chain");
+  on_operator_run(apply, [path, dry_run, version, wait, absent](OperatorClient& client) {
     return apply_file(client, *path,
-                      {.wait = bool(*wait), .dry_run = bool(*dry_run), .if_version = *version});
+                      {.wait = bool(*wait),
+                       .allow_absent = bool(*absent),
+                       .dry_run = bool(*dry_run),
+                       .if_version = *version});
   });
 
   add_check(*chain.add_subcommand("check", "Watch a chain's traffic, and name the mistakes in its settings"));

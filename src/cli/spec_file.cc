@@ -112,6 +112,7 @@ Result<int> apply_file(OperatorClient& client, const std::string& path, ApplyOpt
   for (pb::ApplySpecs& batch : split_into_batches(*specs)) {
     if (signals && signals->any_waits()) break;
     batch.set_wait(options.wait);
+    batch.set_allow_absent(options.allow_absent);
     batch.set_dry_run(options.dry_run);
     if (!batch.chains().empty()) batch.set_if_version(options.if_version);
     repeat_tenants(new_tenants, batch);

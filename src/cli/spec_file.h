@@ -10,6 +10,7 @@ namespace cw::cli {
 
 struct ApplyOptions {
   bool wait = false;  // These are as in ApplySpecs.
+  bool allow_absent = false;
   bool dry_run = false;
   std::string if_version;
 };

@@ -21,6 +21,7 @@ pb::Leftover leftover_of(const pb::ChainRecord& record, pb::Leftover::State stat
   if (state == pb::Leftover::SERVED) return leftover;
   leftover.set_name(chain.name());
   leftover.set_chain(chain.id());
+  leftover.set_incarnation(chain.incarnation());
   return leftover;
 }
 
@@ -91,6 +92,8 @@ bool Changeover::declines(const pb::ChainRecord& record, const Directory& direct
   if (owner != vnis_.end() && owner->second.state() == pb::Leftover::FORMER &&
       owner->second.tenant() != chain.tenant())
     return true;
+  const auto namesake = running_.find(chain.id());
+  if (namesake != running_.end() && namesake->second.incarnation() != chain.incarnation()) return true;
   if (!changed_over_ || !record.from_backup() || chain.removed()) return false;
   const pb::ChainRecord* held = directory.find_chain(chain.id());
   return held == nullptr || spec_of(held->chain()).SerializeAsString() != spec_of(chain).SerializeAsString();

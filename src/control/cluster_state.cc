@@ -114,6 +114,8 @@ void ClusterState::flush(raft::Batch& changes) {
   for (const raft::Batch::Change& change : unsaved_.changes()) {
     if (change.kind == raft::Batch::Kind::kPut) {
       changes.put(change.key, change.value);
+    } else if (change.kind == raft::Batch::Kind::kEraseRange) {
+      changes.erase_range(change.key, change.value);
     } else {
       changes.erase(change.key);
     }
@@ -371,6 +373,22 @@ std::string trail_key(const std::string& tenant, uint64_t number) {
   std::string key = key_of(kTrail, tenant) + '\0';
   raft::append_ordered(key, number);
   return key;
+}
+
+// Beside the trails, so that load() need not read it. No tenant's name begins so.
+std::string archive_key(ChainId chain, uint64_t revision) {
+  std::string key = key_of(kTrail, "\1");
+  raft::append_ordered(key, chain);
+  raft::append_ordered(key, revision);
+  return key;
+}
+
+void ClusterState::archive_change(ChainId chain, const pb::SettingsChange& change) {
+  unsaved_.put(archive_key(chain, change.revision()), change.SerializeAsString());
+}
+
+void ClusterState::erase_changes(ChainId chain, uint64_t through) {
+  unsaved_.erase_range(archive_key(chain, 0), archive_key(chain, through + 1));
 }
 
 void leave_out_of_backup(std::string_view key, std::string& value) {

@@ -134,7 +134,9 @@ class ClusterState {
   void give_vni(uint32_t vni, const std::string& tenant);
   void give_vni(const pb::Chain& chain);
   void note_changed_hands(uint32_t vni);
-  void add_to_trail(const std::string& tenant, pb::AuditEntry entry);  // audit.h
+  void add_to_trail(const std::string& tenant, pb::AuditEntry entry);    // audit.h
+  void archive_change(ChainId chain, const pb::SettingsChange& change);  // change_archive.h
+  void erase_changes(ChainId chain, uint64_t through);
 
   // Takes no revision, since no node needs to hear of it.
   void set_pulse(uint64_t pulse);
@@ -203,6 +205,9 @@ class ClusterState {
 
 // Where an entry of an audit trail is saved.
 std::string trail_key(const std::string& tenant, uint64_t number);
+
+// Where an archived change of settings is saved.
+std::string archive_key(ChainId chain, uint64_t revision);
 
 // Takes out of a saved row the secrets that sign users in and sign webhooks. A restore has no use for them.
 void leave_out_of_backup(std::string_view key, std::string& value);

@@ -207,6 +207,7 @@ void free_chain(ClusterState& state, ChainId id) {
     tenant.mutable_last_freed()->set_time(old->history().rbegin()->time());
     state.put(std::move(tenant));
   }
+  if (old->has_last_archived()) state.erase_changes(id, old->last_archived().revision());
   pb::ChainRecord record;
   record.mutable_chain()->set_id(id);
   record.mutable_chain()->set_removed(true);

@@ -69,6 +69,7 @@ void carry_chain(Edit edit, const pb::Restore& restore, const pb::ChainRecord& o
   *record.mutable_chain() = readdressed(old.chain(), find);
   *record.mutable_history() = old.history();
   if (old.has_last_dropped()) *record.mutable_last_dropped() = old.last_dropped();
+  if (old.has_last_archived()) *record.mutable_last_archived() = old.last_archived();
   record.set_group(old.group());
   if (old.chain().removed()) {
     record.set_retired(true);

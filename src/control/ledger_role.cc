@@ -1,6 +1,7 @@
 #include "control/ledger_role.h"
 
 #include "control/audit.h"
+#include "control/change_archive.h"
 #include "control/expulsion_plan.h"
 #include "control/machine.h"
 #include "control/protocol.h"
@@ -41,6 +42,7 @@ LedgerRole::LedgerRole(Runtime& runtime, raft::Store& store, Options options)
   serve_status(runtime, host_, roster_, options.self.name());
   serve_unheard(host_, roster_);
   serve_audit(host_);
+  serve_changes(host_);
   serve_trust(runtime, agent_.directory());
   serve_push_offers(runtime, host_);
   serve_commands();

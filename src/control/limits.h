@@ -17,7 +17,7 @@ inline constexpr int kMaxFunctions = 8;
 inline constexpr int kMaxInstances = 63;  // Of one function, beside its first.
 inline constexpr int kMaxPoints = 128;    // Of one tap, on one side.
 inline constexpr int kMaxSelectors = 32;  // In one list.
-inline constexpr int kMaxHistory = 64;    // Settings changes kept for a chain.
+inline constexpr int kMaxHistory = 64;    // Settings changes in a chain's record.
 inline constexpr uint32_t kMaxVerdictGroups = 1024;
 inline constexpr uint32_t kMaxVni = (1 << 24) - 1;
 

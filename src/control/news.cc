@@ -76,7 +76,9 @@ bool is_superseded(const ClusterState& state, const pb::Leftover& leftover) {
   const pb::ChainRecord* heir = state.chain_with_vni(leftover.vni());
   const bool is_forerunner = heir != nullptr && heir->chain().removed() && state.incarnation() != 0 &&
                              heir->chain().id() <= state.settings().restores().rbegin()->last_chain();
-  return is_operators(state.chain(leftover.chain())) || (!is_forerunner && is_operators(heir));
+  const pb::ChainRecord* same = state.chain(leftover.chain());
+  return (is_operators(same) && same->chain().incarnation() == leftover.incarnation()) ||
+         (!is_forerunner && is_operators(heir));
 }
 
 void add_leftovers(const ClusterState& state, const pb::NodeSpec& node, pb::SyncUpdate& update) {

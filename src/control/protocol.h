@@ -22,6 +22,7 @@ inline constexpr Method kRelay = 64;        // Heartbeats -> an empty message
 inline constexpr Method kUnheard = 68;      // Audience -> Unheard
 inline constexpr Method kOfferToPush = 80;  // PushOffer -> PushOffers
 inline constexpr Method kAudit = 88;        // AuditQuery -> AuditPage
+inline constexpr Method kChanges = 89;      // ChangeQuery -> ChangeList
 inline constexpr Method kTurn = 90;         // An empty message -> Turn
 inline constexpr Method kRevision = 91;     // An empty message -> Mark, past every confirmed change
 

@@ -17,21 +17,25 @@ uint64_t saved_orders(const pb::Group& group, const Roster& roster) {
   return saved;
 }
 
-// An instance may be listed before its guest is there, so one tap of each stage is enough.
-void add_blind_stages(const Roster& roster, const pb::Chain& chain, NodeNames& names) {
+// With `allow_absent` an instance may be listed before its guest is there, so one tap of each stage is
+// enough.
+void add_blind_taps(const Roster& roster, const pb::Chain& chain, bool allow_absent, NodeNames& names) {
+  if (allow_absent && chain.staged()) return;
   const auto lacks_a_point = [&](const pb::Tap* tap) {
     const Roster::Entry* heard = roster.find(tap->node());
     return heard != nullptr && heard->unattached.contains(chain.id());
   };
   for (int stage = 0; stage <= exit_stage(chain); ++stage) {
     const std::vector<const pb::Tap*> taps = taps_at(chain, stage);
-    if (!std::ranges::all_of(taps, lacks_a_point)) continue;
-    for (const pb::Tap* tap : taps) names.insert(tap->node());
+    if (allow_absent && !std::ranges::all_of(taps, lacks_a_point)) continue;
+    for (const pb::Tap* tap : taps) {
+      if (lacks_a_point(tap)) names.insert(tap->node());
+    }
   }
 }
 
 void add_taps_behind(const ClusterState& state, const Roster& roster, const pb::ChainRecord& record,
-                     bool must_watch, NodeNames& names) {
+                     const pb::Audience& audience, NodeNames& names) {
   const pb::Chain& chain = record.chain();
   const auto is_admitted = [&](const std::string& tap) {
     return state.node(tap) != nullptr && state.trust().admits(state.node(tap)->spec());
@@ -50,7 +54,7 @@ void add_taps_behind(const ClusterState& state, const Roster& roster, const pb::
         roster.find(tap)->stranded.contains(chain.id()) || has_declined(state, tap, chain.id()))
       names.insert(tap);
   }
-  if (must_watch && !chain.staged()) add_blind_stages(roster, chain, names);
+  if (audience.watched()) add_blind_taps(roster, chain, audience.allow_absent(), names);
   for (const pb::ChainRecord::GivenUp& given_up : record.given_up())
     std::ranges::for_each(given_up.taps(), add_if_admitted);
 }
@@ -73,7 +77,7 @@ NodeNames unheard(const ClusterState& state, const Roster& roster, const pb::Aud
   };
   for (const ChainId id : std::set(audience.chains().begin(), audience.chains().end())) {
     if (const pb::ChainRecord* record = state.chain(id))
-      add_taps_behind(state, roster, *record, audience.watched(), names);
+      add_taps_behind(state, roster, *record, audience, names);
   }
   for (const std::string& tap : audience.taps()) {
     if (state.node(tap) != nullptr && !roster.has_saved(tap, audience.revision())) names.insert(tap);

@@ -611,14 +611,6 @@ TEST(Seed, SpreadsEachGroupOverDistinctHosts) {
   EXPECT_THAT(make_seed(specs, "operator").error().message, HasSubstr("5 replicas need 5 ledger nodes"));
 }
 
-TEST_F(Commands, H706_AChainKnowsTheLastChangeThatLeftItsHistory) {
-  const uint64_t first = state_.chain(1)->history(0).revision();
-  Command rotate;
-  rotate.mutable_rotate_key()->set_name("web");
-  while (state_.chain(1)->history(0).revision() == first) ASSERT_EQ(run(rotate).error(), "");
-  EXPECT_EQ(state_.chain(1)->last_dropped().revision(), first);
-}
-
 TEST_F(Commands, H716_ForgettingAStagedChainTellsItsTenantOfNoLoss) {
   pb::ChainSpec trial = watched("trial", 2);
   trial.set_staged(true);

@@ -1,5 +1,4 @@
-#include <gtest/gtest-spi.h>
-
+#include "control/changeover.h"
 #include "control/limits.h"
 #include "control/rollback.h"
 #include "gateway/tenant/lost_time.h"
@@ -435,12 +434,27 @@ TEST_F(Incarnations, N2364_EraseNoHistoryUntilItsOwnTimeIsSetAgain) {
   EXPECT_THAT(problems(), IsEmpty());
 }
 
-// The two draws are one apart, and the first incarnation gave out two ids.
-TEST_F(Incarnations, Open_N1034_GiveNoIdTwiceWithoutTheSetUpFolder) {
-  const auto first_id = [&](Nanos wall, uint64_t random) {
-    return control::plan_restore(*fleet_.state(), {}, wall, random)->first_chain();
-  };
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(first_id(kSecond, 7) + 1, first_id(86'400 * kSecond, 8)), "first_id");
+// Two restores of one backup with no set-up folder draw their ids apart only by chance. Here they draw alike.
+TEST_F(Incarnations, N1034_ATapTakesNoChainForAnotherThatHadItsId) {
+  restore();
+  ASSERT_TRUE(apply(chain_of("acme", 500)));
+  const pb::ChainRecord first = *held("tagger-0", last_id());
+  EXPECT_EQ(first.chain().incarnation(), restore_.stamp());
+
+  control::Changeover changeover("tagger-0", restore_.stamp() + 1);
+  pb::SyncUpdate cache;
+  cache.set_incarnation(restore_.stamp());
+  *cache.add_chains() = first;
+  changeover.load(cache);
+  control::Directory directory;
+  directory.apply(cache);
+  pb::SyncUpdate update;
+  update.mutable_keep()->add_ids(first.chain().id());
+  pb::Chain& second = *(*update.add_chains() = first).mutable_chain();
+  second.set_incarnation(restore_.stamp() + 1);
+  second.set_vni(501);
+  changeover.sift(update, directory);
+  EXPECT_THAT(update.chains(), IsEmpty());
 }
 
 TEST_F(Incarnations, N2040_RemovingAChainAgainLeavesTheLostOneWithItsVniRunning) {

@@ -43,6 +43,28 @@ TEST_F(FeedCursors, H714_AreRefusedIfTheirRevisionWasEdited) {
   EXPECT_EQ(get("/v1/incidents?cursor=1" + cursor)->status, 400);
 }
 
+TEST_F(FeedCursors, N1034_ThoseOfVerdictsAndIdsOfIncidentsFitNoOtherChainWithTheSameId) {
+  const auto set_incarnation = [&](uint64_t stamp) {
+    pb::SyncUpdate update;
+    (*update.add_chains() = *directory.directory().find_chain(kWeb)).mutable_chain()->set_incarnation(stamp);
+    directory.apply(update);
+  };
+  set_incarnation(1000);
+  save(kWeb, {tampered(2, 0, Kind::kModify)});
+  std::vector<std::string> reads;
+  for (const char* list : {"verdicts", "flows", "hours"}) {
+    const std::string path = fmt::format("/v1/chains/web/{}", list);
+    reads.push_back(path + "?cursor=" + get(path)->body["cursor"].get<std::string>());
+  }
+  const std::string named =
+      "/v1/incidents?id=" + get("/v1/incidents")->body["incidents"][0]["id"].get<std::string>();
+  for (const std::string& read : reads) EXPECT_EQ(get(read)->status, 200) << read;
+  EXPECT_EQ(get(named)->body["incidents"].size(), 1);
+  set_incarnation(2000);
+  for (const std::string& read : reads) EXPECT_EQ(get(read)->status, 400) << read;
+  EXPECT_EQ(get(named)->body["incidents"].size(), 0);
+}
+
 TEST_F(FeedCursors, H706_SayThatTheyHavePassedChangesWhichAreNoLongerKept) {
   pb::SyncUpdate update;
   pb::ChainRecord& record = *update.add_chains() = *directory.directory().find_chain(kWeb);

@@ -229,7 +229,7 @@ the_firewall() { one_function fw s2 2 && firewall_rights; }
 
 apply() {
   cat >chain.toml
-  cw chain apply --wait chain.toml
+  cw chain apply --wait --allow-absent chain.toml
 }
 
 read_verdicts() { cw observe "$chain" --all --json >verdicts.json 2>observe.log; }

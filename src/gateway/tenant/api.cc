@@ -144,12 +144,12 @@ Status TenantApi::handle(const Endpoint& endpoint, const http::Request& request,
 // Another tenant's chain and a chain that does not exist get the same answer.
 Result<ChainRef> TenantApi::find_chain(const Call& call, const std::string& tenant, const std::string& name,
                                        std::optional<ChainId> id, std::string_view cursor) const {
-  const auto of_cursor = parse_count(cursor.substr(0, cursor.find('.')), 1, UINT32_MAX);
-  const pb::ChainRecord* named = directory_.find_chain(id.value_or(of_cursor ? *of_cursor : 0));
+  const auto of_cursor = QualifiedId::parse(cursor.substr(0, cursor.find('.')));
+  const pb::ChainRecord* named = directory_.find_chain(id.value_or(of_cursor ? of_cursor->id : 0));
   if (named != nullptr && named->chain().name() == name &&
       (tenant.empty() || named->chain().tenant() == tenant) &&
       (call.principal.is_operator || !named->chain().staged()))
-    return ChainRef{named->chain().id(), ledger_.group_of(*named), name};
+    return ChainRef{QualifiedId::of(named->chain()), ledger_.group_of(*named), name};
   if (id) return fail(Code::kNotFound, "there is no chain named '{}' with the id {}", name, *id);
   if (Status known = streams_.absence_known(); of_cursor && !known) return known.error();
 
@@ -164,7 +164,7 @@ Result<ChainRef> TenantApi::find_chain(const Call& call, const std::string& tena
     return fail(Code::kNotFound, "there is no chain named '{}'{}", name,
                 directory_.restores().empty() ? "" : "; if there was, a restore from a backup has lost it");
   }
-  return ChainRef{found->chain().id(), ledger_.group_of(*found), name};
+  return ChainRef{QualifiedId::of(found->chain()), ledger_.group_of(*found), name};
 }
 
 Result<ChainRef> TenantApi::placed_chain(Call& call) const {

@@ -70,7 +70,8 @@ Status TenantApi::acknowledge(Call& call) {
         if (auto trial = std::get<pb::Incident>(item.what); !add_or_refuse(asked, trial, *responder)) return;
         pb::ControlCommand command;
         command.mutable_acknowledge()->set_tenant(chain.tenant());
-        command.mutable_acknowledge()->set_incident(incident_id(std::get<pb::Incident>(item.what)));
+        command.mutable_acknowledge()->set_incident(
+            incident_id(QualifiedId::of(chain), std::get<pb::Incident>(item.what)));
         command.mutable_acknowledge()->set_note(asked.acknowledgement().note());
         put_in_trails(command, by, responder, save);
       });

@@ -24,7 +24,7 @@ bool reaches_restore(const control::Directory& directory, const pb::VerdictQuery
 
 // A cursor has the hour to go on from, and where the chain's verdicts ended. One of release 0.5.0 has only
 // the first.
-Result<pb::VerdictQuery> parse_hours_cursor(ChainId chain, std::string_view text) {
+Result<pb::VerdictQuery> parse_hours_cursor(QualifiedId chain, std::string_view text) {
   const size_t end = std::ranges::count(text, '.') == 2 ? text.rfind('.') : text.size();
   const auto hour = parse_cursor(chain, text.substr(0, end));
   if (!hour) return hour.error();
@@ -43,19 +43,20 @@ Status TenantApi::list_hours(Call& call) {
   const auto chain = placed_chain(call);
   if (!chain) return chain.error();
   auto query =
-      call.params.get("cursor", std::bind_front(parse_hours_cursor, chain->id)).value_or(pb::VerdictQuery());
+      call.params.get("cursor", std::bind_front(parse_hours_cursor, *chain)).value_or(pb::VerdictQuery());
   query.set_chain(chain->id);
   call.params.period(*query.mutable_filter());
   if (Status valid = call.params.status(); !valid) return valid;
 
-  const auto answer = [this, query, responder = call.responder](const Result<HourRange>& hours) {
+  const auto answer = [this, query, id = QualifiedId(*chain),
+                       responder = call.responder](const Result<HourRange>& hours) {
     if (!hours) return respond(*responder, hours.error());
     const pb::HourList& list = hours->list;
     // The last hour of all may still grow, so the cursor stays before it.
     const uint64_t next =
         list.hours().empty() ? query.from() : list.hours().rbegin()->number() + (list.more() ? 1 : 0);
     Json json{{"hours", Json::array()},
-              {"cursor", fmt::format("{}.{}", format_cursor(query.chain(), next), list.next_sequence())},
+              {"cursor", fmt::format("{}.{}", format_cursor(id, next), list.next_sequence())},
               {"more", list.more()},
               {"expired", list.expired()},
               {"freshness", freshness_json(hours->standing.complete_at, runtime_.now())}};

@@ -1,7 +1,7 @@
 // The endpoint for monthly reports.
 
 #include "base/text.h"
-#include "control/limits.h"
+#include "control/change_archive.h"
 #include "gateway/tenant/api.h"
 #include "gateway/tenant/export_format.h"
 #include "gateway/tenant/limits.h"
@@ -75,7 +75,43 @@ class Reporting : public std::enable_shared_from_this<Reporting> {
     }
     if (hours_.expired()) notes_.insert("some of the month's counts may have expired");
     if (hours_.uncounted()) notes_.insert("verdicts that an earlier release saved are in no hour");
-    search();
+    FeedQuery later = searches_.back();
+    later.filter.clear_until();
+    later.limit = 1;
+    find_next_change(later);
+  }
+
+  // The first since the month began knows the permissions of that moment.
+  void find_next_change(FeedQuery query) {
+    feed_.read(order_.share, query,
+               [this, alive = shared_from_this(), query](const Result<FeedPage>& page) mutable {
+                 if (!is_usable(page)) return;
+                 if (!page->items.empty())
+                   next_change_ = std::get<pb::SettingsChange>(page->items.front().what);
+                 query.cursor = page->cursor;
+                 !next_change_ && page->more ? find_next_change(query) : search();
+               });
+  }
+
+  // Null if they are unknown.
+  Json permissions_at_start(const pb::ChainRecord& record) {
+    for (const pb::SettingsChange& change : record.history()) {
+      if (!next_change_ && change.time() >= order_.month.since)
+        next_change_ = change;  // Made since the search.
+    }
+    if (record.last_dropped().time() >= order_.month.since || (next_change_ && !next_change_->has_before()))
+      return nullptr;
+    const pb::Permitted permitted =
+        next_change_ ? next_change_->before() : control::permitted_by(record.chain());
+    return std::vector(permitted.list().begin(), permitted.list().end());
+  }
+
+  // If not, the request has its answer.
+  bool is_usable(const Result<FeedPage>& page) const {
+    if (page && page->silent.empty()) return true;
+    respond(*order_.responder,
+            page ? fail(Code::kUnavailable, "the ledger does not answer; try again") : page.error());
+    return false;
   }
 
   void search() {
@@ -85,9 +121,7 @@ class Reporting : public std::enable_shared_from_this<Reporting> {
   }
 
   void take_page(const Result<FeedPage>& page) {
-    if (!page) return respond(*order_.responder, page.error());
-    if (!page->silent.empty())
-      return respond(*order_.responder, fail(Code::kUnavailable, "the ledger does not answer; try again"));
+    if (!is_usable(page)) return;
     for (const FeedItem& item : page->items)
       digest_.add(item, [&] { return feed_.json_of(item, order_.share); });
     if (page->expired) notes_.insert("some of the month's incidents may have expired");
@@ -107,9 +141,8 @@ class Reporting : public std::enable_shared_from_this<Reporting> {
     if (found == nullptr)
       return respond(*order_.responder, fail(Code::kNotFound, "the chain's history has expired"));
     const pb::ChainRecord& record = *found;
-    if (record.history_size() == control::kMaxHistory && record.history(0).time() >= order_.month.since)
-      notes_.insert(
-          fmt::format("only a chain's latest {} changes of settings are kept", control::kMaxHistory));
+    if (digest_.has_unlisted_changes())
+      notes_.insert("there were too many changes of settings to list them all");
     Json report{{"format", kExportFormat},
                 {"tenant", record.chain().tenant()},
                 {"chain", order_.chain.name},
@@ -118,6 +151,7 @@ class Reporting : public std::enable_shared_from_this<Reporting> {
                 {"made_at", format_time(ledger_.runtime().wall())},
                 {"signer", signer_of(order_.secret)},
                 {"shortfalls", notes_}};
+    report["permissions_at_start"] = permissions_at_start(record);
     add_hours(hours_, report);
     digest_.add_to(report);
     ExportWriter writer(order_.secret);
@@ -136,6 +170,7 @@ class Reporting : public std::enable_shared_from_this<Reporting> {
   std::vector<FeedQuery> searches_;
   int pages_ = 0;  // Of the last search.
   IncidentDigest digest_;
+  std::optional<pb::SettingsChange> next_change_;
   std::set<std::string> notes_;
 };
 

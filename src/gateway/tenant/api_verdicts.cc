@@ -32,14 +32,14 @@ Result<pb::FlowName> parse_flow_name(std::string_view text) {
 }
 
 // A cursor of verdicts, and then a flow's name while the listing goes by names.
-std::string format_flows_cursor(ChainId chain, const pb::FlowList& list) {
+std::string format_flows_cursor(QualifiedId chain, const pb::FlowList& list) {
   std::string text = format_cursor(chain, list.sequence());
   if (list.has_last_seen()) text += '.' + format_flow({list.last_seen().log(), list.last_seen().flow()});
   return text;
 }
 
 // Earlier releases gave a name alone, which is no place to go on from. That begins the listing again.
-Result<pb::FlowQuery> parse_flows_cursor(ChainId chain, std::string_view text) {
+Result<pb::FlowQuery> parse_flows_cursor(QualifiedId chain, std::string_view text) {
   pb::FlowQuery query;
   if (parse_flow(text)) return query;
   if (std::ranges::count(text, '.') == 2) {
@@ -55,9 +55,9 @@ Result<pb::FlowQuery> parse_flows_cursor(ChainId chain, std::string_view text) {
 }
 
 // `last=0` gives an empty range at the end of the list.
-pb::VerdictQuery range_query(Params& params, ChainId chain) {
+pb::VerdictQuery range_query(Params& params, QualifiedId chain) {
   pb::VerdictQuery query;
-  query.set_chain(chain);
+  query.set_chain(chain.id);
   query.set_from(params.cursor("cursor", chain).value_or(0));
   if (const auto before = params.cursor("before", chain)) query.set_to(*before);
   const auto limit = params.count("limit", 1, ledger::kMaxReadVerdicts);
@@ -71,12 +71,12 @@ pb::VerdictQuery range_query(Params& params, ChainId chain) {
 
 Json range_json(const LedgerAccess& ledger, const ChainRef& chain, const VerdictRange& range, bool backward) {
   Json json{{"chain_id", chain.id},
-            {"cursor", format_cursor(chain.id, range.to)},
+            {"cursor", format_cursor(chain, range.to)},
             {"more", range.more && !backward},
             {"expired", range.expired}};
   if (range.lost) json["lost"] = true;
-  if (!range.verdicts.empty()) json["start"] = format_cursor(chain.id, range.verdicts.front().sequence);
-  if (backward && range.more) json["earlier"] = format_cursor(chain.id, range.from);
+  if (!range.verdicts.empty()) json["start"] = format_cursor(chain, range.verdicts.front().sequence);
+  if (backward && range.more) json["earlier"] = format_cursor(chain, range.from);
   if (const auto newest = replacement_of(ledger.directory(), chain.id)) json["replaced_by"] = *newest;
   json["freshness"] = freshness_json(range.complete_at, ledger.runtime().now());
   return json;
@@ -102,38 +102,38 @@ Status TenantApi::list_flows(Call& call) {
   const auto chain = placed_chain(call);
   if (!chain) return chain.error();
   pb::FlowQuery query =
-      call.params.get("cursor", std::bind_front(parse_flows_cursor, chain->id)).value_or(pb::FlowQuery());
+      call.params.get("cursor", std::bind_front(parse_flows_cursor, *chain)).value_or(pb::FlowQuery());
   query.set_chain(chain->id);
   query.set_limit(call.params.count("limit", 1, ledger::kMaxReadFlows).value_or(kDefaultLimit));
   if (const auto address = call.params.address()) *query.mutable_address() = *address;
   if (Status valid = call.params.status(); !valid) return valid;
 
   const uint64_t list_end = directory_.find_chain(chain->id)->list_end();
-  ledger_.read<pb::FlowList>(call.share(), chain->group, ledger::kReadFlows, query,
-                             [this, id = chain->id, list_end, from = query.sequence(),
-                              responder = call.responder](const auto& list, Nanos asked_at) {
-                               if (!list) return respond(*responder, list.error());
-                               const Nanos complete_at = ledger_.complete_at(id, list->age(), asked_at);
-                               Json json{{"cursor", format_flows_cursor(id, *list)},
-                                         {"more", list->more()},
-                                         {"freshness", freshness_json(complete_at, runtime_.now())}};
-                               if (list->expired()) json["expired"] = true;
-                               if (list->lost() || list_end > list->next_sequence() ||
-                                   untold_loss(directory_, id, {}, from, list->next_sequence()).reached)
-                                 json["lost"] = true;
-                               if (const auto newest = replacement_of(directory_, id))
-                                 json["replaced_by"] = *newest;
-                               std::string body = dump(json);
-                               add_flows(body, *list);
-                               responder->respond({.body = std::move(body)});
-                             });
+  ledger_.read<pb::FlowList>(
+      call.share(), chain->group, ledger::kReadFlows, query,
+      [this, id = chain->id, qualified = QualifiedId(*chain), list_end, from = query.sequence(),
+       responder = call.responder](const auto& list, Nanos asked_at) {
+        if (!list) return respond(*responder, list.error());
+        const Nanos complete_at = ledger_.complete_at(id, list->age(), asked_at);
+        Json json{{"cursor", format_flows_cursor(qualified, *list)},
+                  {"more", list->more()},
+                  {"freshness", freshness_json(complete_at, runtime_.now())}};
+        if (list->expired()) json["expired"] = true;
+        if (list->lost() || list_end > list->next_sequence() ||
+            untold_loss(directory_, id, {}, from, list->next_sequence()).reached)
+          json["lost"] = true;
+        if (const auto newest = replacement_of(directory_, id)) json["replaced_by"] = *newest;
+        std::string body = dump(json);
+        add_flows(body, *list);
+        responder->respond({.body = std::move(body)});
+      });
   return {};
 }
 
 Status TenantApi::list_verdicts(Call& call) {
   const auto chain = placed_chain(call);
   if (!chain) return chain.error();
-  pb::VerdictQuery query = range_query(call.params, chain->id);
+  pb::VerdictQuery query = range_query(call.params, *chain);
   if (const auto flow = call.params.get("flow", parse_flow_name))
     *query.mutable_filter()->mutable_flow() = *flow;
   if (call.params.flag("pool")) {
@@ -159,7 +159,7 @@ Status TenantApi::list_verdicts(Call& call) {
 Status TenantApi::look_up_connection(Call& call) {
   const auto chain = placed_chain(call);
   if (!chain) return chain.error();
-  const pb::VerdictQuery query = range_query(call.params, chain->id);
+  const pb::VerdictQuery query = range_query(call.params, *chain);
   const Connection connection = call.params.connection();
   if (Status valid = call.params.status(); !valid) return valid;
 
@@ -238,7 +238,7 @@ Status TenantApi::follow_chains(Call& call) {
     if (!id) return id.error();
     const auto chain = find_chain(call, call.tenant.empty() ? *owner : call.tenant, *name, *id, *cursor);
     if (!chain) return chain.error();
-    const auto next = cursor->empty() ? uint64_t{0} : parse_cursor(chain->id, *cursor);
+    const auto next = cursor->empty() ? uint64_t{0} : parse_cursor(*chain, *cursor);
     if (!next) return next.error();
     stream->places.push_back({*chain, *next});
   }

@@ -147,7 +147,7 @@ std::string VerdictStream::status(Nanos now) {
     if (replacement_of(directory(), place.chain.id)) replaced.push_back(dump(place.chain.name));
   }
   const std::string cursor =
-      places.size() == 1 ? R"("cursor":")" + format_cursor(places[0].chain.id, places[0].next) + "\"," : "";
+      places.size() == 1 ? R"("cursor":")" + format_cursor(places[0].chain, places[0].next) + "\"," : "";
   const std::string others =
       behind.empty() || behind.size() == places.size()
           ? ""

@@ -1,5 +1,6 @@
 #include "gateway/tenant/incident_feed.h"
 
+#include "control/protocol.h"
 #include "gateway/tenant/incident_json.h"
 #include "gateway/tenant/limits.h"
 #include "ledger/severity.h"
@@ -66,6 +67,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     if (!unplaced.empty()) page_.complete_at = kLongAgo;
 
     waiting_ = groups.size() + 1;
+    ask_for_archived(chains);
     for (auto& [group, asked] : groups) {
       asked.mutable_chains()->Add(unplaced.begin(), unplaced.end());
       if (!query_.chain || query_.heirs) asked.set_known_through(directory.chains_known_through());
@@ -135,6 +137,68 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
                               [&](const auto& a, const auto& b) { return query_.newest ? b < a : a < b; });
     for (const auto& [revision, chain, change] : std::span(found.begin(), end))
       offer.items.push_back({kSettings, revision, chain, change->time(), *change});
+  }
+
+  // For the changes that have left their chains' records, unless those in the records fill the page.
+  void ask_for_archived(const std::vector<const pb::ChainRecord*>& chains) {
+    if (!wants_settings(query_) || (query_.newest && query_.limit == 0)) return;
+    const std::deque<FeedItem>& held = offers_.at(kSettings).items;
+    uint64_t after = query_.cursor.at(kSettings);
+    uint64_t through = std::min(query_.before ? query_.before->at(kSettings) : UINT64_MAX,
+                                ledger_.directory().whole_revision());
+    if (held.size() > query_.limit) (query_.newest ? after : through) = held.back().position;
+    if (query_.revision) {
+      after = std::max(after + 1, *query_.revision) - 1;
+      through = std::min(through, *query_.revision);
+    }
+    pb::ChangeQuery asked;
+    for (const pb::ChainRecord* record : chains) {
+      const uint64_t last = std::min(through, record->last_archived().revision());
+      if (last > after && record->last_archived().time() >= query_.filter.since())
+        (*asked.mutable_through())[record->chain().id()] = last;
+    }
+    if (asked.through().empty()) return;
+    asked.set_after(after);
+    asked.set_since(query_.filter.since());
+    asked.set_until(query_.filter.has_until() ? ledger::bounded(query_.filter.until()) + kMicrosecond
+                                              : kForever);
+    asked.set_newest(query_.newest);
+    asked.set_limit(query_.limit + 1);
+    ++waiting_;
+    ledger_.read<pb::ChangeList>(share_, control::kControlGroup, control::kChanges, asked,
+                                 [self = shared_from_this()](const Result<pb::ChangeList>& list, Nanos) {
+                                   list ? self->take_archived(*list) : self->do_without_archive(list.error());
+                                 });
+  }
+
+  void take_archived(const pb::ChangeList& list) {
+    Offer& offer = offers_.at(kSettings);
+    for (const pb::ChangeList::Change& each : list.changes()) {
+      const pb::SettingsChange& change = each.change();
+      if (wanted(query_, change))
+        offer.items.push_back({kSettings, change.revision(), each.chain(), change.time(), change});
+    }
+    const auto precedes = [&](uint64_t one, uint64_t other) {
+      return query_.newest ? one > other : one < other;
+    };
+    std::ranges::sort(offer.items, precedes, &FeedItem::position);
+    if (list.has_reached()) {
+      std::erase_if(offer.items,
+                    [&](const FeedItem& item) { return precedes(list.reached(), item.position); });
+      offer.more = true;
+      query_.newest ? offer.earlier = list.reached() - 1 : offer.position = list.reached();
+    }
+    finish_one();
+  }
+
+  // No change is given, since the cursor must not pass those that are missing.
+  void do_without_archive(const Error& error) {
+    Offer& offer = offers_.at(kSettings);
+    offer.items.clear();
+    offer.more = query_.newest;
+    offer.earlier = query_.before ? query_.before->at(kSettings) : offer.position;
+    if (!query_.newest) offer.position = query_.cursor.at(kSettings);
+    give_up(kSettings, error);
   }
 
   void ask(Source group, const std::shared_ptr<pb::IncidentQuery>& asked, bool first) {
@@ -311,6 +375,7 @@ std::vector<const pb::ChainRecord*> chains_of(const control::Directory& director
   if (!query.chain) return chains_of(directory, query.tenant);
   const pb::ChainRecord* record = directory.find_chain(*query.chain);
   if (record == nullptr || !is_in_feed_of(query.tenant, record->chain())) return {};
+  if (query.incarnation && *query.incarnation != record->chain().incarnation()) return {};
   if (!query.heirs || !replacement_of(directory, *query.chain)) return {record};
   std::vector<const pb::ChainRecord*> line = directory.chains_of(record->chain().tenant());
   std::erase_if(line, [&](const pb::ChainRecord* other) {

@@ -145,15 +145,15 @@ void add_notes(Json& json, const pb::Incident& incident, bool for_provider) {
 }  // namespace
 
 Json incident_json(const pb::Chain& chain, const pb::Incident& incident, bool for_provider) {
-  Json json{{"id", incident_id(incident)},
+  Json json{{"id", incident_id(QualifiedId::of(chain), incident)},
             {"type", kIncidentTypes.at(static_cast<size_t>(ledger::type_of(incident)))},
             {"severity", severity_name(ledger::severity_of(incident))},
             {"chain", chain.name()},
             {"chain_id", chain.id()},
             {"first_time", format_time(incident.first_time())},
             {"last_time", format_time(incident.last_time())},
-            {"start", format_cursor(chain.id(), incident.first_sequence())},
-            {"end", format_cursor(chain.id(), incident.last_sequence() + 1)},
+            {"start", format_cursor(QualifiedId::of(chain), incident.first_sequence())},
+            {"end", format_cursor(QualifiedId::of(chain), incident.last_sequence() + 1)},
             {"blocks", incident.blocks()},
             {"packets", incident.packets()}};
   const pb::Chain* settings = is_under_present_settings(chain, incident) ? &chain : nullptr;
@@ -175,7 +175,7 @@ Json incident_json(const pb::Chain& chain, const pb::Incident& incident, bool fo
 }
 
 Json incident_json(const pb::Chain& chain, const pb::SettingsChange& change) {
-  Json json{{"id", fmt::format("{}.settings.{}", chain.id(), change.revision())},
+  Json json{{"id", fmt::format("{}.settings.{}", QualifiedId::of(chain).format(), change.revision())},
             {"type", "settings_changed"},
             {"severity", severity_name(ledger::Severity::kInfo)},
             {"chain", chain.name()},

@@ -29,7 +29,7 @@ Result<double> parse_rate(std::string_view text) {
 }
 
 struct Id {
-  ChainId chain = 0;
+  QualifiedId chain;
   uint64_t sequence = 0;
   uint32_t part = 0;
   std::optional<uint64_t> revision;  // Instead, for a change of settings.
@@ -38,26 +38,26 @@ struct Id {
 Result<Id> parse_id(std::string_view text) {
   const std::vector<std::string_view> parts = split(text, '.');
   const bool settings = parts.size() == 3 && parts[1] == "settings";
-  const auto chain = parse_count(parts[0], 1, UINT32_MAX);
+  const auto chain = QualifiedId::parse(parts[0]);
   const auto number = parse_count(parts.size() > 1 ? parts[settings ? 2 : 1] : "", 0, INT64_MAX);
   const auto part = parse_count(parts.size() > 2 && !settings ? parts[2] : "0", 0, UINT32_MAX);
   if (!chain || !number || !part || parts.size() > 3)
     return fail(Code::kInvalid, "'{}' is not the id of an incident", text);
-  return Id{static_cast<ChainId>(*chain), *number, static_cast<uint32_t>(*part),
-            settings ? std::optional(*number) : std::nullopt};
+  return Id{*chain, *number, static_cast<uint32_t>(*part), settings ? std::optional(*number) : std::nullopt};
 }
 
 }  // namespace
 
-std::string incident_id(const pb::Incident& incident) {
-  const std::string first = format_cursor(incident.chain(), incident.first_sequence());
+std::string incident_id(QualifiedId chain, const pb::Incident& incident) {
+  const std::string first = format_cursor(chain, incident.first_sequence());
   return incident.part() == 0 ? first : fmt::format("{}.{}", first, incident.part());
 }
 
 Status FeedQuery::name_incident(std::string_view id) {
   const auto named = parse_id(id);
   if (!named) return named.error();
-  chain = named->chain;
+  chain = named->chain.id;
+  incarnation = named->chain.incarnation;
   revision = named->revision;
   if (!named->revision) filter.set_first_sequence(named->sequence);
   filter.set_part(named->part);

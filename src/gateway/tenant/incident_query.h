@@ -11,14 +11,15 @@ inline constexpr auto kIncidentTypes =
     std::to_array<std::string_view>({"tampering", "drop", "coverage_lost", "settings_changed", "blackout",
                                      "congestion", "stalled", "all_blocked"});
 
-std::string incident_id(const pb::Incident& incident);
+std::string incident_id(QualifiedId chain, const pb::Incident& incident);
 
 struct FeedQuery {
   std::string tenant;  // Empty: all, for the operator.
   std::optional<ChainId> chain;
-  bool heirs = false;                // Also the later chains of that one's name.
-  bool follows_freed = false;        // The reader began with an earlier one, which is now forgotten.
-  std::optional<uint64_t> revision;  // Only this change of settings.
+  bool heirs = false;                   // Also the later chains of that one's name.
+  bool follows_freed = false;           // The reader began with an earlier one, which is now forgotten.
+  std::optional<uint64_t> incarnation;  // Only if the chain has this one.
+  std::optional<uint64_t> revision;     // Only this change of settings.
   FeedCursor cursor;
   std::optional<FeedCursor> before;
   uint32_t limit = 0;

@@ -95,7 +95,8 @@ void LedgerAccess::start_next(const LaneId& id) {
 
 void LedgerAccess::send(uint32_t group, Read read) {
   const auto known = directory_.groups().find(group);
-  if ((group == 0 && read.method != control::kAudit) || known == directory_.groups().end()) {
+  if ((group == 0 && read.method != control::kAudit && read.method != control::kChanges) ||
+      known == directory_.groups().end()) {
     return refuse(std::move(read), fail(Code::kUnavailable, "the chain has no place in the ledger yet"));
   }
   const auto [revision, is_new] = group_revisions_.try_emplace(group);

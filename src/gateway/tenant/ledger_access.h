@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "control/directory.h"
+#include "gateway/tenant/params.h"
 #include "gateway/tenant/work_shares.h"
 #include "ledger/protocol.h"
 #include "raft/group_client.h"
@@ -10,8 +11,7 @@
 namespace cw::node::tenant {
 
 // A chain as a request holds it, since pointers into the directory do not last.
-struct ChainRef {
-  ChainId id = 0;
+struct ChainRef : QualifiedId {
   uint32_t group = 0;
   std::string name;
 };

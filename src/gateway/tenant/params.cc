@@ -29,12 +29,25 @@ Result<uint32_t> parse_outcomes(std::string_view text) {
 
 }  // namespace
 
-std::string format_cursor(ChainId chain, uint64_t sequence) {
-  return fmt::format(FMT_COMPILE("{}.{}"), chain, sequence);
+Result<QualifiedId> QualifiedId::parse(std::string_view text) {
+  const size_t dash = text.find('-');
+  const auto id = parse_count(text.substr(0, dash), 1, UINT32_MAX);
+  if (!id) return id.error();
+  const auto stamp = dash == text.npos ? uint64_t{0} : parse_count(text.substr(dash + 1), 1, UINT64_MAX);
+  if (!stamp) return stamp.error();
+  return QualifiedId{static_cast<ChainId>(*id), *stamp};
 }
 
-Result<uint64_t> parse_cursor(ChainId chain, std::string_view text) {
-  const std::string prefix = fmt::format("{}.", chain);
+std::string QualifiedId::format() const {
+  return incarnation == 0 ? std::to_string(id) : fmt::format(FMT_COMPILE("{}-{}"), id, incarnation);
+}
+
+std::string format_cursor(QualifiedId chain, uint64_t sequence) {
+  return fmt::format(FMT_COMPILE("{}.{}"), chain.format(), sequence);
+}
+
+Result<uint64_t> parse_cursor(QualifiedId chain, std::string_view text) {
+  const std::string prefix = chain.format() + '.';
   if (text.starts_with(prefix)) {
     if (const auto sequence = parse_count(text.substr(prefix.size()), 0, INT64_MAX)) return sequence;
   }
@@ -73,7 +86,7 @@ std::optional<Params::Time> Params::time(std::string_view name) {
   });
 }
 
-std::optional<uint64_t> Params::cursor(std::string_view name, ChainId chain) {
+std::optional<uint64_t> Params::cursor(std::string_view name, QualifiedId chain) {
   return get(name, [&](std::string_view text) { return parse_cursor(chain, text); });
 }
 

@@ -3,14 +3,28 @@
 #include <set>
 
 #include "base/result.h"
+#include "chain.pb.h"
 #include "ledger/protocol.h"
 #include "net/http.h"
 
 namespace cw::node::tenant {
 
+// Two restores of one backup may give out the same id, so cursors and incidents name a chain that was added
+// after a restore with that restore's stamp too: "7", or "4000012-1799544000000000".
+struct QualifiedId {
+  ChainId id = 0;
+  uint64_t incarnation = 0;
+
+  static QualifiedId of(const pb::Chain& chain) { return {chain.id(), chain.incarnation()}; }
+  static Result<QualifiedId> parse(std::string_view text);
+  std::string format() const;
+
+  bool operator==(const QualifiedId&) const = default;
+};
+
 // A place in one chain's list: the sequence number that comes next.
-std::string format_cursor(ChainId chain, uint64_t sequence);
-Result<uint64_t> parse_cursor(ChainId chain, std::string_view text);
+std::string format_cursor(QualifiedId chain, uint64_t sequence);
+Result<uint64_t> parse_cursor(QualifiedId chain, std::string_view text);
 
 Result<uint64_t> parse_count(std::string_view text, uint64_t least, uint64_t most);
 
@@ -48,7 +62,7 @@ class Params {
   std::optional<std::string> text(std::string_view name);
   std::optional<uint64_t> count(std::string_view name, uint64_t least, uint64_t most);
   bool flag(std::string_view name);
-  std::optional<uint64_t> cursor(std::string_view name, ChainId chain);
+  std::optional<uint64_t> cursor(std::string_view name, QualifiedId chain);
 
   std::optional<pb::AddressFilter> address();
 

@@ -8,6 +8,8 @@ namespace cw::node::tenant {
 namespace {
 
 constexpr size_t kListedBytes = 600'000;  // With a month of hours, a report then stays under 1 MB.
+constexpr size_t kChangeBytes = kListedBytes / 2;
+constexpr size_t kPlainChangeBytes = kChangeBytes / 2;
 
 }  // namespace
 
@@ -31,13 +33,21 @@ void IncidentDigest::add(const FeedItem& item, const std::function<Json()>& json
     ++counts_[severity][std::string(kIncidentTypes.at(static_cast<size_t>(ledger::type_of(*incident))))];
     if (bytes_ >= kListedBytes) return;
   }
+  const bool is_plain = incident == nullptr && !std::get<pb::SettingsChange>(item.what).of_permissions();
+  if (incident == nullptr &&
+      (bytes_ >= kChangeBytes || (is_plain && plain_change_bytes_ >= kPlainChangeBytes))) {
+    has_unlisted_changes_ = true;
+    return;
+  }
   const Json whole = json_of();
   Json brief;
   for (const char* member :
        {"id", "type", "severity", "first_time", "last_time", "summary", "reason", "where", "acknowledged"}) {
     if (whole.contains(member)) brief[member] = whole[member];
   }
-  bytes_ += dump(brief).size();
+  const size_t size = dump(brief).size();
+  bytes_ += size;
+  if (is_plain) plain_change_bytes_ += size;
   (incident != nullptr ? incidents_ : changes_).push_back(std::move(brief));
 }
 

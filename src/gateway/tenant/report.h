@@ -20,6 +20,8 @@ class IncidentDigest {
   // `json_of` gives the incident as the API shows it.
   void add(const FeedItem& item, const std::function<Json()>& json_of);
 
+  bool has_unlisted_changes() const { return has_unlisted_changes_; }
+
   // Adds the members from "incident_counts" to "settings_changes".
   void add_to(Json& report) const;
 
@@ -29,6 +31,9 @@ class IncidentDigest {
   Json incidents_ = Json::array();
   Json changes_ = Json::array();
   size_t bytes_ = 0;
+  size_t plain_change_bytes_ =
+      0;  // Of changes that alter no permission. They cannot crowd out those that do.
+  bool has_unlisted_changes_ = false;
 };
 
 // Adds the members "sum" and "hours".

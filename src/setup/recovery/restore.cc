@@ -62,10 +62,13 @@ Status check_doubts(const Salvage& salvage, bool force) {
               fmt::join(salvage.doubts(), ".\nAlso, "));
 }
 
-// The folder that would show which implied spares the cluster had may be lost.
+// A backup shows only the implied spares that have run. So if the folder, which shows the others, is lost,
+// all are taken that were not removed. Their machines have every key anyway.
 void keep_former_spares(const control::ClusterState& state, Settings& settings) {
+  const bool is_lost = !exists(settings.data.authority());
   for (NodeSettings& spare : std::exchange(settings.possible_spares, {})) {
-    if (state.verifiers().contains(spare.name)) settings.nodes.push_back(std::move(spare));
+    if (state.verifiers().contains(spare.name) || (is_lost && !state.trust().is_out(spare.spec())))
+      settings.nodes.push_back(std::move(spare));
   }
 }
 

@@ -3,8 +3,7 @@
 With --control both name one that does not.
 """
 
-# Open: N2341
-# Shows: by timing
+# Fixed: N2341
 
 import subprocess
 
@@ -33,7 +32,9 @@ def scene(f):
     settings.write_text(CHAIN.format(first="typo" if CONTROL else "out0"))
     done = f.operator("chain", "apply", "--wait", settings, check=False)
     assert done.returncode in (0, 1), done.said
-    return done.returncode == 0, f"it exited {done.returncode}: {done.said}"
+    allowed = f.operator("chain", "apply", "--wait", "--allow-absent", settings, check=False).returncode
+    codes = done.returncode, allowed
+    return codes != (1, int(CONTROL)), f"it exited {codes}: {done.said}"
 
 
 main(scene)
