@@ -21,7 +21,7 @@ Class: HARM
 
 So whoever adds the qdisc to a running interface loses those packets: in 44 of 60 tries on a veth that sends without a pause.
 
-**Rule,** before 6.6. A tap adds `clsact` only to an interface that is down or has no carrier. At any other the point is blind, and the tap gives the `tc` command. It attaches as soon as the qdisc is there.
+**Rule,** before 6.6. A tap adds `clsact` only to an interface that is down or has no carrier. At any other the point is blind, `status` names the tap, and its `/healthz` gives the `tc` command. It attaches as soon as the qdisc is there.
 That is an install step on Debian 12. A node's `add_clsact = true` skips it, and accepts the loss. The tagger's own devices carry nothing yet, and are exempt.
 
 **What lost.** We first called this a limit, since refusing only leaves the step to the operator. A reviewing model objected that the loss is then ChainWitness's own, and reads as tampering. The operator can take the step as the interface is made, which loses nothing.
