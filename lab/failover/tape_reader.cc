@@ -43,7 +43,10 @@ void read_in_full(std::string_view line, ListedVerdict& listed, VerdictList& lis
   for (const Finding& finding : verdict.findings)
     list.totals.findings[{finding.kind, finding.where}] += finding.packets;
   if (!verdict.findings.empty()) list.findings[listed.digest] = format_findings(verdict.findings);
-  if (listed.state == ListedVerdict::kUnknown) list.unknown_packets[verdict.reason] += verdict.packets;
+  if (listed.state == ListedVerdict::kUnknown) {
+    list.unknown_packets[verdict.reason] += verdict.packets;
+    list.findings[listed.digest] = fmt::format("{} at {}", name_of(verdict.reason), verdict.where);
+  }
   list.open_ended |= verdict.open_ended;
 }
 

@@ -23,7 +23,7 @@ struct VerdictList {
   std::deque<ListedVerdict> verdicts;
   ChainTotals totals;
   bool open_ended = false;  // Some record stands for blocks that have no verdict of their own.
-  std::map<uint32_t, std::string> findings;  // In words, by their verdict's digest.
+  std::map<uint32_t, std::string> findings;  // Or the reason, in words, by their verdict's digest.
   std::map<Reason, uint64_t> unknown_packets;
 };
 
