@@ -96,7 +96,7 @@ void count_coverage(const Verdict& verdict, pb::Coverage& coverage) {
     case Outcome::kTampered:
       coverage.set_tampered(coverage.tampered() + verdict.packets);
       for (const Finding& finding : verdict.findings) {
-        if (finding.kind == Kind::kDrop && !finding.congestion)
+        if (finding.kind == Kind::kDrop && !is_labelled(finding))
           coverage.set_dropped(coverage.dropped() + finding.packets);
       }
   }

@@ -166,7 +166,7 @@ pb::Incident& IncidentWriter::incident_of_cause(const Finding& finding, const Ve
   auto& open = *head_.mutable_open_incidents();
   for (pb::Incident& incident : open) {
     if (incident.has_kind() && static_cast<Kind>(incident.kind()) == finding.kind &&
-        incident.where() == finding.where && incident.congestion() == finding.congestion &&
+        incident.where() == finding.where && incident.congestion() == finding.congestion && incident.switched() == finding.switched &&
         is_near(incident, verdict.last_time) && !(ordinary && chain_drop_rate(incident) >= kHeavyDropRate))
       return incident;
   }
@@ -177,6 +177,7 @@ pb::Incident& IncidentWriter::incident_of_cause(const Finding& finding, const Ve
   incident.set_kind(static_cast<uint32_t>(finding.kind));
   incident.set_where(finding.where);
   incident.set_congestion(finding.congestion);
+  incident.set_switched(finding.switched);
   return incident;
 }
 

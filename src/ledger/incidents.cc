@@ -17,6 +17,7 @@ IncidentType type_of(const pb::Incident& incident) {
     return incident.only_probes() ? IncidentType::kAllBlocked : IncidentType::kBlackout;
   if (incident.type() == pb::Incident::STALLED) return IncidentType::kStalled;
   if (incident.congestion()) return IncidentType::kCongestion;
+  if (incident.switched()) return IncidentType::kSwitched;
   const auto is_drop = [](const auto& finding) { return static_cast<Kind>(finding.kind()) == Kind::kDrop; };
   const bool only_drops = !incident.findings().empty() && std::ranges::all_of(incident.findings(), is_drop);
   return only_drops ? IncidentType::kDrop : IncidentType::kTampering;
@@ -60,6 +61,8 @@ void note_latest(const pb::Incident& incident, pb::LatestIncidents& latest) {
       return latest.set_all_blocked(later(latest.all_blocked()));
     case IncidentType::kCongestion:
       return latest.set_congestion(later(latest.congestion()));
+    case IncidentType::kSwitched:
+      return latest.set_switched(later(latest.switched()));
     case IncidentType::kStalled:
       return latest.set_stalled(later(latest.stalled()));
     case IncidentType::kSettingsChanged:
@@ -87,6 +90,7 @@ void follow_clock_back(Nanos block_end, pb::LatestIncidents& latest) {
   latest.set_blackout(within(latest.blackout()));
   latest.set_all_blocked(within(latest.all_blocked()));
   latest.set_congestion(within(latest.congestion()));
+  latest.set_switched(within(latest.switched()));
   latest.set_unsorted(within(latest.unsorted()));
 }
 
@@ -100,7 +104,7 @@ Nanos latest_of(const pb::LatestIncidents& latest, uint32_t types) {
        of(IncidentType::kTampering, latest.tampering()), of(IncidentType::kDrop, latest.drop()),
        of(IncidentType::kCoverageLost, latest.coverage_lost()),
        of(IncidentType::kBlackout, latest.blackout()), of(IncidentType::kAllBlocked, latest.all_blocked()),
-       of(IncidentType::kCongestion, latest.congestion()), of(IncidentType::kStalled, latest.stalled())});
+       of(IncidentType::kCongestion, latest.congestion()), of(IncidentType::kStalled, latest.stalled()), of(IncidentType::kSwitched, latest.switched())});
 }
 
 }  // namespace cw::ledger

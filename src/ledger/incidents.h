@@ -14,7 +14,8 @@ enum class IncidentType : uint8_t {
   kBlackout,
   kCongestion,
   kStalled,
-  kAllBlocked
+  kAllBlocked,
+  kSwitched
 };
 
 // A chain that loses this share of its packets has more than a network's ordinary loss.

@@ -32,6 +32,7 @@ Severity severity_of(const pb::Incident& incident) {
     case IncidentType::kSettingsChanged:
       return Severity::kInfo;
     case IncidentType::kCongestion:
+    case IncidentType::kSwitched:
       return Severity::kMinor;
     case IncidentType::kTampering:
     case IncidentType::kBlackout:

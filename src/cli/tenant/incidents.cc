@@ -365,7 +365,7 @@ void add_incidents(CLI::App& app) {
   options->flags.add(command, "--chain", "Only this chain")->type_name("NAME");
   options->flags.add(command, "--type",
                      "Only these, with commas: tampering, drop, congestion, blackout, coverage_lost, "
-                     "all_blocked, stalled, settings_changed");
+                     "all_blocked, switched, stalled, settings_changed");
   options->flags
       .add(command, "--min-drop-rate",
            "Leave out drops while a chain loses less than this share, such as 0.001")

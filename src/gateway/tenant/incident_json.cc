@@ -68,6 +68,7 @@ std::string summarize_tampering(const pb::Incident& incident, const pb::Chain* s
                                                         : "connection unknown");
   if (!others.empty()) text += fmt::format("; or perhaps {}", fmt::join(others, ", or "));
   if (incident.congestion()) return text + "; a full queue there counted them";
+  if (incident.switched()) return text + "; the switch there does that in its own job";
   if (std::ranges::none_of(incident.findings(), is_drop)) return text;
   return fmt::format("{}; the chain lately lost {:.3g}% of its packets", text,
                      100 * chain_drop_rate(incident));
@@ -86,6 +87,7 @@ void add_tampering(Json& json, const pb::Incident& incident, const pb::Chain* se
                         {"packets", finding.packets()},
                         {"where", finding.where()}});
     if (incident.congestion()) findings.back()["congestion"] = true;
+    if (incident.switched()) findings.back()["switched"] = true;
     if (!finding.connection().empty())
       add_connection(findings.back(), ledger::unpack_connection(finding.connection()));
     for (const pb::Incident::Finding& other : finding.others())

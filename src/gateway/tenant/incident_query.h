@@ -9,7 +9,7 @@ namespace cw::node::tenant {
 // The names of ledger::IncidentType.
 inline constexpr auto kIncidentTypes =
     std::to_array<std::string_view>({"tampering", "drop", "coverage_lost", "settings_changed", "blackout",
-                                     "congestion", "stalled", "all_blocked"});
+                                     "congestion", "stalled", "all_blocked", "switched"});
 
 std::string incident_id(QualifiedId chain, const pb::Incident& incident);
 

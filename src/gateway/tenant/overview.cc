@@ -14,6 +14,7 @@ Json stage_json(const pb::Chain& chain, int stage) {
     if (!tap->name().empty()) json["instances"].push_back(tap->name());
   }
   if (is_routed_to(chain, stage)) json["routed"] = true;
+  if (is_switched_to(chain, stage)) json["switched"] = true;
   for (const bool back : {false, true}) {
     const auto has = [&](const pb::Tap* tap) { return faces(*tap, back); };
     if (has_way_back(chain) && std::ranges::any_of(taps_at(chain, stage), has))
@@ -60,6 +61,7 @@ Json latest_json(const pb::LatestIncidents& latest) {
   add("drop", latest.drop());
   add("heavy_drop", latest.heavy_drop());
   add("congestion", latest.congestion());
+  add("switched", latest.switched());
   add("blackout", latest.blackout());
   add("all_blocked", latest.all_blocked());
   add("coverage_lost", latest.coverage_lost());
