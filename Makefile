@@ -24,7 +24,7 @@ configure:
 demo: all
 	build/chainwitness-lab demo
 
-# Installing promtool or rsyslog would start a server, so their packages are only unpacked.
+# Installing promtool, rsyslog or OVN would start a server, so their packages are only unpacked.
 export PATH := $(PATH):$(CURDIR)/build/unpacked/usr/bin
 promtool: configure
 	@command -v promtool >/dev/null || \
@@ -33,6 +33,10 @@ promtool: configure
 build/unpacked/usr/sbin/rsyslogd: | configure
 	@cd build && apt-get -qq download rsyslog rsyslog-openssl && \
 	  for package in rsyslog*.deb; do dpkg-deb --extract $$package unpacked && rm $$package; done
+
+build/unpacked/usr/bin/ovn-northd: | configure
+	@cd build && apt-get -qq download ovn-central ovn-host ovn-common && \
+	  for package in ovn-*.deb; do dpkg-deb --extract $$package unpacked && rm $$package; done
 
 build/oidc/node_modules/oidc-provider: | configure
 	@command -v npm >/dev/null || tools/install-packages javascript
@@ -120,7 +124,7 @@ test-kernel: configure
 	tests/kernel/on_debian_kernel.sh build-machine/bare build/kernel_tests
 
 # Needs root. Runs the scenarios of providers' networks.
-pilot: all
+pilot: all build/unpacked/usr/bin/ovn-northd
 	@tools/install-packages test
 	@tests/pilot/run.sh build/chainwitness
 

@@ -61,6 +61,19 @@ TEST_F(Causes, N1561_ABlindTimeIsNotSummedUpAsNoPackets) {
               ElementsAre("1 packet in 2 blocks unverifiable: tap_blind at ids, contents unknown"));
 }
 
+TEST_F(Causes, WhatASwitchDoesInItsOwnJobIsMinorAndHidesNothingElse) {
+  Verdict verdict = tampered(2, 0);
+  verdict.findings = {{.kind = Kind::kDrop, .packets = 5, .where = "ids>exit", .switched = true},
+                      {.kind = Kind::kInject, .packets = 1, .where = "ids>exit", .switched = true},
+                      {.kind = Kind::kInject, .packets = 1, .where = "ids>exit"}};
+  save(kWeb, {verdict});
+  const Json minor = incidents("&type=switched");
+  EXPECT_THAT(column(minor, "severity"), ElementsAre("minor", "minor"));
+  EXPECT_EQ(minor[0]["findings"][0]["switched"], true);
+  EXPECT_EQ(minor[0]["chain_drop_rate"], 0);
+  EXPECT_THAT(column(incidents("&severity=info"), "type"), ElementsAre("tampering"));
+}
+
 TEST_F(Causes, AnotherKindOrPlaceDoesNotHideInAnAcknowledgedOne) {
   save(kWeb, {tampered(2, 0)});
   ASSERT_EQ(acknowledge(incidents()[0]["id"], "congestion"), 200);

@@ -2,7 +2,7 @@
 # Runs every scenario, and demands clean verdicts where ctest is content with intact ones. Usage: run.sh CHAINWITNESS
 set -uo pipefail
 
-scenarios=("$(dirname "$0")"/scenarios/*.sh)
+scenarios=("$(dirname "$0")"/scenarios/*.sh "$(dirname "$0")"/ovn.sh)
 failed=()
 for scenario in "${scenarios[@]}"; do
   name=$(basename "$scenario" .sh)
