@@ -157,12 +157,12 @@ expect "the incidents" "$(cw incidents --type switched --json | jq -cs 'map(.sev
 expect "graver incidents" "$(graver)" '[]'
 
 # The switch drops one datagram of a connection that it otherwise passes.
-ovn-nbctl --wait=hv acl-add inner from-lport 1100 'udp.dst==6090 && ip.dscp==1' drop
+ovn-nbctl --wait=hv acl-add inner from-lport 1100 'udp.dst==6090 && ip.ttl==33' drop
 inside moved python3 - "$server" <<'PYTHON'
 import socket, sys, time
 line = socket.socket(type=socket.SOCK_DGRAM)
 for number in range(400):
-    line.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, 4 if number == 200 else 0)
+    line.setsockopt(socket.IPPROTO_IP, socket.IP_TTL, 33 if number == 200 else 64)
     line.sendto(b"number %d" % number, (sys.argv[1], 6090))
     time.sleep(0.005)
 PYTHON
