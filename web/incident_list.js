@@ -16,11 +16,12 @@ const FAILURE_MS = 3000; // For so long a failed “Show older” is told, thoug
 /** @type {Record<string, [string, Query]>} */
 const CHOICES = {
   serious: ['Serious', {type: 'tampering,blackout,drop', min_drop_rate: HEAVY_DROP_RATE}],
-  open: ['Not yet acknowledged', {type: 'tampering,blackout,all_blocked,drop,coverage_lost,stalled,congestion', unacknowledged: 'true'}],
+  open: ['Not yet acknowledged', {type: 'tampering,blackout,all_blocked,drop,coverage_lost,stalled,congestion,switched', unacknowledged: 'true'}],
   all: ['All kinds', {}],
   tampering: ['Altered, injected, rerouted', {type: 'tampering'}],
   drop: ['Loss', {type: 'drop'}],
   congestion: ['Congestion', {type: 'congestion'}],
+  switched: ['Switched', {type: 'switched'}],
   blackout: ['Blackouts', {type: 'blackout'}],
   all_blocked: ['All blocked', {type: 'all_blocked'}],
   coverage_lost: ['Not verified', {type: 'coverage_lost'}],

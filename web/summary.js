@@ -99,7 +99,7 @@ function lately({recent, last_time, freshness}) {
  * @type {(latest: () => Chain, span: Span, stop: AbortSignal) => void} */
 export function summarize(latest, span, stop) {
   const {id, name} = latest();
-  const sets = ['tampering', 'blackout', 'drop', 'coverage_lost', 'congestion', 'all_blocked'].map(
+  const sets = ['tampering', 'blackout', 'drop', 'coverage_lost', 'congestion,switched', 'all_blocked'].map(
     (type) => new IncidentSet({chain: name, chain_id: id, type}, span, MOST_OF_A_TYPE, stop, drawSoon),
   );
   const packets = span.to() < Infinity ? lookForPackets(latest(), span, stop) : undefined;

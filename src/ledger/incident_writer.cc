@@ -166,8 +166,9 @@ pb::Incident& IncidentWriter::incident_of_cause(const Finding& finding, const Ve
   auto& open = *head_.mutable_open_incidents();
   for (pb::Incident& incident : open) {
     if (incident.has_kind() && static_cast<Kind>(incident.kind()) == finding.kind &&
-        incident.where() == finding.where && incident.congestion() == finding.congestion && incident.switched() == finding.switched &&
-        is_near(incident, verdict.last_time) && !(ordinary && chain_drop_rate(incident) >= kHeavyDropRate))
+        incident.where() == finding.where && incident.congestion() == finding.congestion &&
+        incident.switched() == finding.switched && is_near(incident, verdict.last_time) &&
+        !(ordinary && chain_drop_rate(incident) >= kHeavyDropRate))
       return incident;
   }
   if (open.size() >= 2 * kMaxOpenFlowIncidents) close(0);

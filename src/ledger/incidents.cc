@@ -104,7 +104,8 @@ Nanos latest_of(const pb::LatestIncidents& latest, uint32_t types) {
        of(IncidentType::kTampering, latest.tampering()), of(IncidentType::kDrop, latest.drop()),
        of(IncidentType::kCoverageLost, latest.coverage_lost()),
        of(IncidentType::kBlackout, latest.blackout()), of(IncidentType::kAllBlocked, latest.all_blocked()),
-       of(IncidentType::kCongestion, latest.congestion()), of(IncidentType::kStalled, latest.stalled()), of(IncidentType::kSwitched, latest.switched())});
+       of(IncidentType::kCongestion, latest.congestion()), of(IncidentType::kStalled, latest.stalled()),
+       of(IncidentType::kSwitched, latest.switched())});
 }
 
 }  // namespace cw::ledger

@@ -5,7 +5,7 @@
 # shellcheck source=tests/pilot/provider.sh
 source "$(dirname "$0")/provider.sh"
 
-export {OVS,OVN}_{RUN,LOG,DB}DIR=$PWD OVN_NB_DB=unix:$PWD/nb.sock OVN_SB_DB=unix:$PWD/sb.sock
+export {OVS,OVN}_{RUN,LOG,DB}DIR="$PWD" OVN_NB_DB=unix:$PWD/nb.sock OVN_SB_DB=unix:$PWD/sb.sock
 cw() { inside hv "$chainwitness" "$@"; }
 
 start_ovn() {
