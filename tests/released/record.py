@@ -200,7 +200,13 @@ def record(cluster: Deployment) -> dict[str, Any]:
         }
         cluster.run("backup", "backup.cwb")
         cluster.run("backup", "increment.cwb", "--since", "base.cwb")
-        return answers
+        # The crash comes under traffic, once the verifier has saved a checkpoint with packets under way.
+        words = f"send --tagger {HOST}:9000 --vni 101 --rate 400 --seconds 24".split()
+        sender = threading.Thread(target=partial(cluster.attempt, *words, program="chainwitness-lab"))
+        sender.start()
+        time.sleep(22)
+    sender.join()
+    return answers
 
 
 def main(programs: str, archive: str) -> None:
