@@ -70,6 +70,32 @@ class RecoveryTest : public testing::Test {
     now_ -= kPullEvery;
   }
 
+  void work() {
+    if (!core_) {
+      const Recovery::Start start = recovery_->begin().value();
+      const decide::Chain shape = shape_of(chain_);
+      core_ = start.resumes ? std::move(*decide::Core::load(shape, start.time, saved_core_))
+                            : decide::Core(shape, start.time);
+    }
+    for (bool more = true; more;) {
+      more = recovery_->advance(*core_);
+      core_->advance(out_);
+      for (const auto& [point, question] : recovery_->take_questions()) {
+        fetched_ += question.sums == 0 ? 1 : 0;
+        recovery_->answer(
+            point, is_gone_(point, question) ? tap::Evidence{question} : taps_[point].log->answer(question));
+        more = true;
+      }
+    }
+    for (auto& sent = recovery_->sent(0); !sent.empty() && recovery_->settle(0, sent.front(), false);
+         sent.pop()) {
+      if (sent.front().new_log != 0) continue;
+      timed_ += std::ranges::count_if(sent.front().traces, &Trace::delivered);
+      certainties_.push_back(sent.front().certainty);
+      next_sent_run_ = sent.front().run + 1;
+    }
+  }
+
   // A next owner goes on from what this one saves, on a timeline of its own.
   void hand_over(const std::function<void()>& meanwhile = [] {}) {
     std::string bytes;
@@ -138,32 +164,6 @@ class RecoveryTest : public testing::Test {
     while (tap.cursor < tap.log->open_run())
       recovery_->add(point, tap.log->read(tap.cursor++), offset_, kError);
     recovery_->progress(point, time + offset_, kError);
-  }
-
-  void work() {
-    if (!core_) {
-      const Recovery::Start start = recovery_->begin().value();
-      const decide::Chain shape = shape_of(chain_);
-      core_ = start.resumes ? std::move(*decide::Core::load(shape, start.time, saved_core_))
-                            : decide::Core(shape, start.time);
-    }
-    for (bool more = true; more;) {
-      more = recovery_->advance(*core_);
-      core_->advance(out_);
-      for (const auto& [point, question] : recovery_->take_questions()) {
-        fetched_ += question.sums == 0 ? 1 : 0;
-        recovery_->answer(
-            point, is_gone_(point, question) ? tap::Evidence{question} : taps_[point].log->answer(question));
-        more = true;
-      }
-    }
-    for (auto& sent = recovery_->sent(0); !sent.empty() && recovery_->settle(0, sent.front(), false);
-         sent.pop()) {
-      if (sent.front().new_log != 0) continue;
-      timed_ += std::ranges::count_if(sent.front().traces, &Trace::delivered);
-      certainties_.push_back(sent.front().certainty);
-      next_sent_run_ = sent.front().run + 1;
-    }
   }
 
   static constexpr Nanos kError = kMs;
@@ -314,6 +314,20 @@ TEST_F(RecoveryTest, N1800_ASavedGapThatEndsFarAheadKeepsItsLastPacket) {
   run_until(1500 * kMs);
   hand_over([&] { restart(3, kBack); });
   run_until(2 * kSecond);
+  hand_over([&] { core_early_ = 30 * kMs; });
+  run_until(20 * kSecond);
+  EXPECT_THAT(out_.findings, IsEmpty());
+  EXPECT_THAT(out_.doubts, SizeIs(1));
+}
+
+// The second owner saves the gap before its core has made a tick.
+TEST_F(RecoveryTest, N4101_SoDoesOneThatNoTickHasAdmitted) {
+  constexpr Nanos kBack = 9 * kSecond;
+  send(1, passing(kSecond));
+  send(2, Times{kBack - kMs, kBack - kMs, kBack - kMs, {}});
+  run_until(1500 * kMs);
+  hand_over([&] { restart(3, kBack); });
+  work();
   hand_over([&] { core_early_ = 30 * kMs; });
   run_until(20 * kSecond);
   EXPECT_THAT(out_.findings, IsEmpty());
