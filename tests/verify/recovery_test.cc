@@ -268,6 +268,25 @@ TEST_F(RecoveryTest, AKeepaliveIsFetchedAndVouchedFor) {
   EXPECT_EQ(timed_, kFlow + 40);
 }
 
+TEST_F(RecoveryTest, ABusyChainIsFetchedForItsCopiesOnlyNowAndThen) {
+  constexpr uint32_t kPackets = 60'000;
+  for (uint32_t serial = 1; serial <= kPackets; ++serial) {
+    const Times times = passing(kSecond + serial * 50 * kMicrosecond);
+    send(serial % 400 == 0 ? 0 : serial, times);
+  }
+  run_until(10 * kSecond);
+  EXPECT_THAT(out_.doubts, IsEmpty());
+  EXPECT_LT(fetched_, (kPoints - 1) * kPackets / tap::kMaxRunPackets / 3);
+}
+
+TEST_F(RecoveryTest, AReplayFetchesNothing) {
+  send_flow([](uint32_t, Nanos sent) { return passing(sent, 30 * kMs); });
+  run_until(6 * kSecond);
+  hand_over();
+  run_until(10 * kSecond);
+  EXPECT_EQ(fetched_, 0);
+}
+
 TEST_F(RecoveryTest, ARunThatCannotBeHadIsAGapAndTheNextAreFoundByTheirSums) {
   is_gone_ = [](size_t, const tap::Question& question) { return question.sums == 0; };
   send_flow([](uint32_t serial, Nanos sent) {
