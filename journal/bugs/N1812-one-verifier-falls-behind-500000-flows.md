@@ -8,9 +8,12 @@ Class: LATE
 **How it showed.** Undisturbed, the slowest verdict took 15.5 s, and 1.7 s with 207f277. [The figures](../failover-on-the-counting-core.md).
 In one more run, at idle priority, it took 18 s, about 2 of 11 million blocks had no verdict of their own, and 94 deeds gave only 52 `tampered` verdicts.
 
-**By reading; the cause is not shown.** A `TapLink` has one pull in flight, with 3 to 24 fetched runs for a tenant. `pace_questions` halves that number when an answer takes 20 ms more than the round trip.
-That time includes the answer's wait for the verifier's own thread, so a busy verifier takes the tap for slow. Here 64 chains share the allowance.
+**Cause.** Only the verifier's busy main thread started jobs on the side threads, one a thread in each round of its loop. Steps of 4.7 ms waited 430 ms. That is from a model's study, not our own run.
+We had guessed at the allowance of questions. But a run asks 133, and a floor of 256 changed nothing.
 
-**Test.** None can show it in CI. It is a matter of packets a second on real cores. The simulator could be given a slow thread, but would then show the cause that we put in, which is not known to be the true one.
+**Mended.** A side thread that ends a job starts the next itself. A chain that has to queue goes to a side thread before it is late, and [each packet costs less](../slices.md).
+`FourThreads.N1812_NoJobWaitsForTheRuntimesThread` holds the first.
 
-**Next.** Log the allowance and the queue of questions, then try a floor of 24. The limit keeps tenants apart, so we did not raise it unmeasured.
+**Why it is still open.** The study's patch brought the slowest verdict from 8 to 12 s down to 2.0 to 2.2 s on 32 idle cores, and the side threads have been rewritten since.
+We had only four cores of an overloaded machine. There 200,000 flows took 3.7 and 5.0 s, and with ee3e5331 4.4 and 2.7 s, which shows nothing. The verifier used 11.4 and 11.7 s of CPU in place of 15.0 and 14.1.
+It can be closed once `bench failover --runs none` on idle cores keeps up.
