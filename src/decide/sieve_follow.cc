@@ -204,7 +204,8 @@ void Core::State::Sieve::follow(Source source, const Log& log, std::vector<Stret
       if (entries.count == 0 && next_band != inside.end()) entries = *next_band++;
       Index index = entries.first;
       bool is_inside = entries.count > 0 && name_in(hop, *entries.parcel, entries.at) == name;
-      if (!is_inside && (index = find(name)) != 0) {
+      if (!is_inside) index = find(name);
+      if (!is_inside && index != 0) {
         const auto after = std::ranges::upper_bound(inside, index, {}, &Band::first);
         is_inside = after != inside.begin() && index - after[-1].first < after[-1].count;
         if (is_inside) entries = after[-1].after(index - after[-1].first), next_band = after;
