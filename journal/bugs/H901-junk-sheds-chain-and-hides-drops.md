@@ -1,6 +1,6 @@
 # H901: More junk from a link than a verifier has time or memory for makes it skip, so that drops meanwhile get no finding.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 27175e74. All before the fix is from its report, and is not our own run.
@@ -23,4 +23,7 @@ The new tests were not run without the fix.
 
 **Left.** It was found as: "A link that injects 51 Mbit/s of junk gets a quiet chain shed, and packets that are dropped meanwhile get no finding (U5)." That case passes. N2761, N2762 and N2921 are mended too.
 But each packet of junk is still fetched and held for a moment, so enough of it makes the chain skip. That time reads `tap_blind`. A fix must tell junk from the counts of runs, and fetch only the tenant's packets. That was not tried.
-`Junk.Open_H901_*` shows it.
+`Junk.H901_*` shows it.
+
+**The last fix.** A chain that outgrows its verifier is [counted](../coarse-counting.md) from its last checkpoint, and each hop stands alone. `Junk.H901_HidesNoDropThoughItOutgrowsTheVerifier` has drops on all three other links, one of which carries the junk.
+Its first form, with one drop, failed before. What a count cannot prove is [N4150](N4150-count-misses-some-drops.md).

@@ -1,6 +1,6 @@
 # H907: A chain that leaves its verifier little time to spare can be shed again and again after one burst, and its drops go untold.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 27175e74. All before the fix is from its report, and is not our own run.
@@ -35,4 +35,7 @@ Such a chain loses more than the allowed 5 s in its shadow, on a model at least:
 Three runs at 300,000 packets/s, on five cores of a machine whose load was about 60, told 15, 15 and 10 drops.
 
 **Left.** In the run that told 10, the verifier got 0.6 of a core for a load that takes 0.43. A backlog costs more than that, so it never gained, and was shed 35 s later.
-With cores to spare it was current 12 s after the burst. `VerifierShedding.Open_H907_*` shows that on a model.
+With cores to spare it was current 12 s after the burst. `VerifierShedding.H907_*` shows that on a model.
+
+**The last fix.** A verifier no longer sheds, so there is no such cycle, and the `VerifierShedding` tests went with that code. A chain that stays behind is [counted](../coarse-counting.md), and its drops are told.
+The tests are `ShedOrders.H907_*`, whose first form asserted the shedding, and `Coarse.H907_*`. The second was not run on the old code, which skips there. What a count cannot prove is [N4150](N4150-count-misses-some-drops.md).

@@ -1,6 +1,6 @@
 # H908: A flood that grows slowly can get a neighbour shed that is over half as busy, and its drops then go untold.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 27175e74. All before the fix is from its report, and is not our own run.
@@ -32,4 +32,7 @@ Three later runs on a full machine gave b all 15 drops and no `tap_overflow` twi
 **A second fix.** If the busiest tenant's load [has risen](../who-pays-for-a-flood.md#a-usual-rate), a tenant that sends no more than usual is spared, for 5 s. That test failed before and passes.
 The tester's script then told all 15 drops, with no `tap_overflow` for b, in two runs of two at a load of 80 to 95. It was found as a blocked flood that got a smaller tenant shed.
 
-**Still left.** A flood that takes many seconds to grow counts as usual, and the cut then goes on to the neighbour as before. `Shedding.Open_H908_*` shows that on a model. It has not been seen on the real programs.
+**Still left.** A flood that takes many seconds to grow counts as usual, and the cut then goes on to the neighbour as before. `Shedding.H908_*` shows that on a model. It has not been seen on the real programs.
+
+**The last fix.** A verifier no longer sheds, so the `VerifierShedding` tests went. A neighbour that is short of time is [counted](../coarse-counting.md), and its drops are told.
+A tap cuts to half of what it seemed able to watch, and that margin took the neighbour. Now only the busiest tenant gives the margin. `Shedding.H908_NorIsItIfTheFloodGrowsSlowly` failed before.

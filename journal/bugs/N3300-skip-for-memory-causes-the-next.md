@@ -1,6 +1,6 @@
 # N3300: A busy chain that only just fits its share of `memory_mib` skips again and again after one burst, so its drops go untold.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A developer (a model), on the real programs of 73ce32a2.
@@ -14,6 +14,5 @@ If that is over the tenant's share, it skips, which makes the next shadow.
 **Tried.** [N3301](N3301-core-keeps-room-of-decided-packets.md)'s fix, with no point more than 65,536 packets ahead in the core, left 10 skips in 30 s. That limit could make a chain with distant taps late, so it was not kept.
 Not tried: a core that is short of memory could put what it recalls into its filters, as it does past its caps.
 
-**Until then,** give a verifier 2 GiB for each such chain. The default is half of the machine's memory.
-
-**Test.** `BusyChain.Open_N3300_IsWatchedAgainAfterASkipForMemory`, which is expected to fail.
+**Fix.** A chain that does not fit its share is [counted](../coarse-counting.md), which takes a few MB and has no shadow. Each relapse doubles the spell, and its drops are told throughout.
+`BusyChain.N3300_HasItsDropsToldThoughItNeverFitsItsShare` was not run on the old code, which skips all that time. What a count cannot prove is [N4150](N4150-count-misses-some-drops.md). One that only just fits may stay counted: [N4151](N4151-tight-chain-stays-counted.md).

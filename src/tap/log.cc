@@ -135,13 +135,22 @@ LogStart Log::start_at(uint64_t run) const {
   return start;
 }
 
-Run Log::read(uint64_t run) const {
+Run Log::summary(uint64_t run) const {
   const Stored& source = stored(run);
   Reader in(source.summary);
   const bool rounded = owner_.role() == Role::kWitness;
-  Run result = RunCodec(rounded ? floor_to(source.first, kMillisecond) : source.first).read(in);
-  if (owner_.role() == Role::kExit) result.sightings = source.packets.sightings();
+  return RunCodec(rounded ? floor_to(source.first, kMillisecond) : source.first).read(in);
+}
+
+Run Log::read(uint64_t run) const {
+  Run result = summary(run);
+  if (owner_.role() == Role::kExit) result.sightings = stored(run).packets.sightings();
   return result;
+}
+
+size_t Log::tally(uint64_t run, Tallier& tallier, std::vector<Tally>& done) const {
+  tallier.add(summary(run), stored(run).packets, done);
+  return stored(run).packets.size();
 }
 
 Run Log::read_live(uint64_t run) const {

@@ -10,6 +10,7 @@
 #include "tap/packed_packets.h"
 #include "tap/pull.h"
 #include "tap/routed_headers.h"
+#include "tap/tallier.h"
 
 namespace cw::tap {
 
@@ -108,6 +109,7 @@ class alignas(kCacheLine) Log {
   LogStart start_at(uint64_t run) const;
   Run read(uint64_t run) const;
   Run read_live(uint64_t run) const;  // With a tagger's Run::contents.
+  size_t tally(uint64_t run, Tallier& tallier, std::vector<Tally>& done) const;  // Returns its packets.
   Nanos first_time(uint64_t run) const { return stored(run).first; }
 
   Evidence answer(const Question& question) const;
@@ -147,6 +149,7 @@ class alignas(kCacheLine) Log {
   }
 
   const Stored& stored(uint64_t run) const { return runs_[run - first_run_]; }
+  Run summary(uint64_t run) const;
   static std::vector<Sum> shares(const Stored& run);
   void begin_run(Nanos time);
   void close_with(const PackedPackets& packets);

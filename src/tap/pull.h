@@ -5,7 +5,7 @@
 
 #include "base/result.h"
 #include "base/runtime.h"
-#include "tap/records.h"
+#include "tap/tally.h"
 
 // The one call by which a verifier reads a tap, for all the chains that they share.
 //
@@ -41,6 +41,7 @@ struct Subscribe {
   LogId log = 0;
   uint64_t run = 0;
   uint32_t settings_version = UINT32_MAX;  // A Release has none.
+  std::optional<Tallying> tallying;        // If set, the news has tallies in place of runs.
 
   bool operator==(const Subscribe&) const = default;
 };
@@ -134,6 +135,8 @@ struct News {
   // Set, and sent in every answer, while this log is complete only up to an earlier time than the
   // answer's: a witness waits on its function, or the answer was full.
   std::optional<Nanos> through;
+
+  std::vector<Tally> tallies;
 
   bool operator==(const News&) const = default;
 };

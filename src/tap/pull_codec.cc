@@ -8,11 +8,11 @@ namespace cw::tap {
 namespace {
 
 // Bytes after a message's last field are passed over, so a release may add fields there and keep this.
-constexpr uint8_t kVersion = 5;
+constexpr uint8_t kVersion = 6;
 constexpr uint64_t kFollowsEnd = uint64_t{1} << 32;
 
 enum PullKind : uint8_t { kAllNews, kQuestionsOnly, kSomeNews };
-enum AnswerFlag : uint8_t { kMore = 1 << 0, kHasWall = 1 << 1, kHasWoken = 1 << 2 };
+enum AnswerFlag : uint8_t { kMore = 1 << 0, kHasWall = 1 << 1, kHasWoken = 1 << 2, kHasTallies = 1 << 3 };
 
 // News begins with one byte of these.
 enum NewsFlag : uint8_t {
@@ -277,6 +277,8 @@ std::string encode(const Pull& pull) {
   write_list(out, pull.subscribe, [&](const Subscribe& position) {
     write_position(out, position);
     out.varint(position.settings_version + 1U);
+    const std::optional<Tallying>& tallying = position.tallying;
+    out.varint(tallying ? tallying->marks << 2 | (tallying->finds_repeats ? 2 : 0) | 1 : 0);
   });
   write_list(out, pull.release, [&](const Release& position) { write_position(out, position); });
   write_list(out, pull.questions, [&](const Question& question) { write_question(out, question); });
@@ -305,6 +307,9 @@ Result<Pull> decode_pull(std::string_view bytes) {
   pull.subscribe = read_list(in, room, [&] {
     auto position = read_position<Subscribe>(in);
     position.settings_version = in.varint() - 1;
+    const uint64_t tallying = in.varint();
+    if (tallying >> 2 >= uint64_t{2} * kBackMark) in.fail();
+    if ((tallying & 1) != 0) position.tallying = {static_cast<Marks>(tallying >> 2), (tallying & 2) != 0};
     return position;
   });
   pull.release = read_list(in, room, [&] { return read_position<Release>(in); });
@@ -329,7 +334,10 @@ std::string encode(const PullAnswer& answer) {
   out.fixed(answer.boot, sizeof(answer.boot));
   out.zigzag(answer.now);
   write_time(out, answer.through, answer.now);
-  out.fixed((answer.more ? kMore : 0) | (answer.wall_offset ? kHasWall : 0) | (answer.woke ? kHasWoken : 0),
+  const bool has_tallies =
+      std::ranges::any_of(answer.news, [](const News& news) { return !news.tallies.empty(); });
+  out.fixed((has_tallies ? kHasTallies : 0) | (answer.more ? kMore : 0) |
+                (answer.wall_offset ? kHasWall : 0) | (answer.woke ? kHasWoken : 0),
             1);
   if (answer.wall_offset) out.zigzag(*answer.wall_offset);
   if (answer.woke) write_time(out, *answer.woke, answer.now);
@@ -338,6 +346,8 @@ std::string encode(const PullAnswer& answer) {
   const News* before = &none;
   write_list(out, answer.news, [&](const News& news) {
     write_news(out, codec, news, *std::exchange(before, &news), answer.now);
+    if (has_tallies)
+      write_list(out, news.tallies, [&](const Tally& tally) { write_tally(out, tally, answer.now); });
   });
   write_list(out, answer.evidence, [&](const Evidence& evidence) {
     write_question(out, evidence.question);
@@ -365,6 +375,12 @@ Result<PullAnswer> decode_pull_answer(std::string_view bytes, size_t room) {
     spend(in, room, 1);
     answer.news.push_back(
         read_news(in, room, codec, answer.news.empty() ? none : answer.news.back(), answer.now));
+    if ((flags & kHasTallies) == 0) continue;
+    answer.news.back().tallies = read_list(in, room, [&] {
+      Tally tally = read_tally(in, answer.now);
+      spend(in, room, tally.lanes.size());
+      return tally;
+    });
   }
   answer.evidence = read_list(in, room, [&] {
     Evidence evidence{.question = read_question(in)};

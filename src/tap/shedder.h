@@ -10,10 +10,10 @@
 
 namespace cw::tap {
 
-// Chooses the chains that go unwatched while a tap or a verifier has more packets than time. One missing
-// packet spoils a block, so it sheds whole chains for seconds, and those of the busiest tenant first. That is
-// the one that needs most time, or where time is not measured, has most packets. A tenant that is under half
-// as busy is spared. So is one that sends no more than usual, if the busiest does.
+// Chooses the chains that go unwatched while a tap has more packets than time. One missing packet spoils a
+// block, so it sheds whole chains for seconds, and those of the busiest tenant first. A tenant that is under
+// half as busy is spared. So is one that sends no more than usual, if the busiest does, and one that there
+// seemed to be time for.
 //
 // Only a backlog that keeps growing is overload. One that a pause or a failover left is worked off whole.
 // It reads no clock. journal/shedding.md has the reasons for its figures.
@@ -33,8 +33,6 @@ class Shedder {
     Nanos counted_through = 0;
     Nanos lag = 0;                // How long its packets wait for this node.
     bool shed_elsewhere = false;  // At another node's wish.
-    Nanos spent = 0;              // On its packets, by a node that gives each tenant its turns.
-    bool settling = false;        // Those at hand are dearer than the later ones will be.
   };
 
   // A cut leaves so much of what the node seemed able to watch. A node whose queue is short must look and
@@ -47,23 +45,17 @@ class Shedder {
   void look(Nanos now, std::span<const Load> loads);
 
   const std::set<ChainId>& shed() const { return shed_; }
-  // A watched chain is short of time, so the backlog of one that is shed or settling should wait.
-  bool is_pressed() const { return pressed_; }
 
  private:
   struct Chain {
     Load load;  // Its tenant is valid only during a look.
     double rate = 0;
-    double peak = 0;   // Of its rate, since it last kept up.
     double usual = 0;  // Its mean before the node's present trouble.
-    double busy = 0;   // The seconds that it takes in a second,
-    double pace = 1;   // and those of its traffic that it gets through.
     Nanos seen_at = 0;
     Nanos shed_at = kLongAgo;
     Nanos admitted_at = kLongAgo;
     Nanos unwatched_at = kLongAgo;  // The last look that found it so.
     Nanos watched_at = kLongAgo;
-    bool kept_shed = false;  // Another node chose it, and this one has yet to work off its backlog.
   };
 
   // Of the watched chains, weighted by their rates.
@@ -72,25 +64,17 @@ class Shedder {
     Nanos lag = 0;
     Nanos lost = 0;  // The ground since the last look. Missed packets count as their share of that time.
     bool overflows = false;
-    bool is_lone = false;  // One chain waits, and no other waits or is shed.
-  };
-
-  struct LeftOut {
-    Nanos seen_at = 0;
-    double usual = 0;
   };
 
   bool is_watched(const Chain& chain) const;
-  static bool is_swamped(const Chain& chain);
   void forget_unseen(Nanos now);
   Strain measure(Nanos now, std::span<const Load> loads);
-  void cut(double watched, Nanos now);
+  void cut(double watched, double able, Nanos now);
   void admit(double watched, Nanos now);
 
   double kept_;
   int haste_;
   std::map<ChainId, Chain> chains_;
-  std::map<ChainId, LeftOut> left_out_;
   std::set<ChainId> shed_;
   double room_ = 0;    // Packets a second, while any chain is shed.
   double cut_to_ = 0;  // The room at the last cut.
@@ -102,7 +86,6 @@ class Shedder {
   Nanos behind_since_ = 0;
   Nanos troubled_at_ = kLongAgo;  // When it was last behind, or any chain was shed.
   bool behind_ = false;
-  bool pressed_ = false;
 };
 
 }  // namespace cw::tap

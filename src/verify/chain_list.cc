@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cassert>
+
 #include "verify/entry.h"
 
 namespace cw::verify {
@@ -102,6 +104,19 @@ bool ChainList::add(std::vector<Verdict> verdicts, ChainVerifier& verifier, cons
   }
   outbox_.add(std::move(item));
   return moved;
+}
+
+void ChainList::add_count(std::optional<Verdict> verdict, std::vector<Counted> counted, Nanos decided) {
+  assert(mark_.log != 0 && !skipping_);
+  std::vector<Verdict> verdicts;
+  if (verdict) {
+    verdict->log = mark_.log;
+    verdict->block = mark_.next_stray_block++;
+    verdicts.push_back(std::move(*verdict));
+  }
+  checkpoint_.counted = std::move(counted);
+  checkpoint_.clocks = clocks_;
+  outbox_.add({std::move(verdicts), mark_, checkpoint_, decided});
 }
 
 bool ChainList::checkpoint_due(const Progress& progress) const {

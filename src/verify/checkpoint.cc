@@ -43,6 +43,7 @@ enum Part : uint8_t {
   kStrays = 4,
   kRecorded = 8,
   kLeftovers = 16,
+  kCounted = 32,
   kOthers = 128
 };
 
@@ -202,6 +203,12 @@ bool read_own_part(Reader& in, uint8_t format, size_t points, Checkpoint& checkp
             [&] { return Stray{read_time(in), read_time(in), Notes::read(in)}; });
   read_list(in, (parts & kRecorded) != 0, checkpoint.recorded_until, [&] { return in.zigzag(); });
   if (format >= 6 && (parts & kLeftovers) != 0) checkpoint.leftovers = Leftovers::read(in, format);
+  read_list(in, format >= 7 && (parts & kCounted) != 0, checkpoint.counted, [&] {
+    return Counted{{static_cast<uint8_t>(in.fixed(1)), static_cast<uint8_t>(in.fixed(1))},
+                   in.fixed(sizeof(LogId)),
+                   in.varint(),
+                   read_time(in, kFarthestFromNow)};
+  });
   return (parts & kOthers) != 0;
 }
 
@@ -287,7 +294,8 @@ std::string encode(const Checkpoint& checkpoint) {
   const uint8_t parts =
       (checkpoint.blocks.empty() ? 0 : kBlocks) | (checkpoint.findings.empty() ? 0 : kFindings) |
       (checkpoint.strays.empty() ? 0 : kStrays) | (checkpoint.recorded_until.empty() ? 0 : kRecorded) |
-      (checkpoint.leftovers.parts.empty() ? 0 : kLeftovers) | (checkpoint.others.empty() ? 0 : kOthers);
+      (checkpoint.leftovers.parts.empty() ? 0 : kLeftovers) | (checkpoint.counted.empty() ? 0 : kCounted) |
+      (checkpoint.others.empty() ? 0 : kOthers);
   out.fixed(parts, 1);
   if ((parts & (kBlocks | kFindings)) != 0) {
     out.zigzag(checkpoint.now / kMillisecond);
@@ -307,6 +315,13 @@ std::string encode(const Checkpoint& checkpoint) {
   });
   write_list(out, checkpoint.recorded_until, [&](Nanos time) { out.zigzag(time); });
   if ((parts & kLeftovers) != 0) checkpoint.leftovers.write(out);
+  write_list(out, checkpoint.counted, [&](const Counted& counted) {
+    out.fixed(counted.source.point, 1);
+    out.fixed(counted.source.instance, 1);
+    out.fixed(counted.log, sizeof(LogId));
+    out.varint(counted.run);
+    out.zigzag(counted.time);
+  });
   write_list(out, checkpoint.others, [&](const Checkpoint& other) { bytes += encode(other); });
   return bytes;
 }

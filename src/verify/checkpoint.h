@@ -74,6 +74,16 @@ struct Stray {
   bool operator==(const Stray&) const = default;
 };
 
+// How far a CoarseVerifier has reported on one log.
+struct Counted {
+  decide::Source source;
+  LogId log = 0;
+  uint64_t run = 0;  // The log is read from here.
+  Nanos time = 0;    // On its tap's clock.
+
+  bool operator==(const Counted&) const = default;
+};
+
 // All that a verifier knew at one moment, and had not told. One is saved with every verdict that has a
 // finding or is a stray. So whatever a replay from it finds is new, however differently it places the clocks.
 struct Checkpoint {
@@ -101,6 +111,15 @@ struct Checkpoint {
   ClockNote clocks;  // The ChainList keeps it, since a ChainVerifier knows no clock.
 
   std::vector<Checkpoint> others;  // For each further tagger, only its members from `now` to `strays`.
+
+  // If there are any, the logs have been counted beyond `place`. A replay passes over that as if it were
+  // lost.
+  std::vector<Counted> counted;
+
+  const Counted* counted_of(decide::Source source) const {
+    const auto found = std::ranges::find(counted, source, &Counted::source);
+    return found != counted.end() ? &*found : nullptr;
+  }
 
   bool fits(const recover::Span& span) const {
     return span.has_version(settings_version) && place.has_points(span.points());

@@ -1,7 +1,5 @@
 #include "verify/service.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/prefetch.h"
 
 namespace cw::verify {
@@ -104,7 +102,6 @@ void VerifierService::work_woken(std::vector<ChainId> woken) {
 void VerifierService::poll(const std::vector<ChainId>& only) {
   folds_.tick(runtime_.now());
   tend();
-  shed_overload();
   for (const ChainId id : only) chains_.at(id)->hurry();
   std::array<std::vector<std::shared_ptr<TapLink>>, kLastStagger + 1> by_depth;
   for (auto entry = links_.begin(); entry != links_.end();) {
@@ -133,22 +130,6 @@ void VerifierService::tend() {
   while (const std::optional<ChainId> chain = memory_.must_give_up()) chains_.at(*chain)->give_up_memory();
 }
 
-void VerifierService::shed_overload() {
-  const Nanos now = runtime_.now();
-  if (!shedder_.is_due(now)) return;
-  std::vector<tap::Shedder::Load> loads;
-  for_each_chain(chains_, [&](ChainId /*id*/, const OwnedChain& chain) {
-    if (const auto load = chain.load()) loads.push_back(*load);
-  });
-  const size_t before = shedder_.shed().size();
-  shedder_.look(now, loads);
-  host_.is_pressed = shedder_.is_pressed();
-  if (shedder_.shed().size() > before)
-    spdlog::warn("it is overloaded, so {} chains go unwatched", shedder_.shed().size());
-  for_each_chain(chains_,
-                 [&](ChainId id, OwnedChain& chain) { chain.set_shed(shedder_.shed().contains(id)); });
-}
-
 VerifierStats VerifierService::stats() const {
   VerifierStats stats{counters_, chains_.size()};
   const Nanos now = runtime_.now();
@@ -157,6 +138,7 @@ VerifierStats VerifierService::stats() const {
     stats.max_lag = std::max(stats.max_lag, lag);
     stats.chains_behind += lag > kBehind ? 1 : 0;
     stats.chains_shed += chain.is_shed() ? 1 : 0;
+    stats.chains_coarse += chain.is_coarse() ? 1 : 0;
     stats.open_blocks += chain.open_blocks();
     if (chain.finished()) {
       stats.finished.push_back(id);

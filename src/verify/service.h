@@ -17,6 +17,7 @@ struct VerifierStats : Counters {
   Nanos max_lag = 0;           // At most an hour.
   uint64_t open_blocks = 0;
   uint64_t chains_shed = 0;
+  uint64_t chains_coarse = 0;
   std::vector<std::pair<ChainId, uint64_t>> chain_packets;  // Since each was assigned; idle ones left out.
   std::vector<ChainId> finished;                            // These two are as in OwnedChain, and sorted.
   std::vector<ChainId> unreached;
@@ -39,6 +40,9 @@ class VerifierService {
   void wind_up(ChainId chain, bool tap_lost) { chains_.at(chain)->wind_up(tap_lost); }
   void unassign(ChainId chain);
 
+  // As if it could not keep up with the chain. So tests reach that at any rate and moment.
+  void give_up_backlog(ChainId chain) { chains_.at(chain)->give_up_backlog("is given up"); }
+
   // Its settings can be taken as current until then. Until this is called they always can.
   void set_lease(Nanos end) { host_.lease_end = end; }
 
@@ -55,7 +59,6 @@ class VerifierService {
   void work_woken(std::vector<ChainId> woken);
   void poll(const std::vector<ChainId>& only);
   void tend();
-  void shed_overload();
 
   Runtime& runtime_;
   // Names this process, by when it began on both clocks.
@@ -68,7 +71,6 @@ class VerifierService {
   Alarm fold_alarm_;
   SideThreads side_threads_;
   MemoryShares memory_;
-  tap::Shedder shedder_{1};
   OwnedChain::Host host_;
   std::map<std::string, Link> links_;                                        // By address.
   boost::unordered_flat_map<const TapLink*, std::vector<ChainId>> waiting_;  // For its sweep.

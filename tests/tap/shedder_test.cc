@@ -3,8 +3,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include <deque>
-
 namespace cw::tap {
 namespace {
 
@@ -128,11 +126,11 @@ TEST_F(Shedding, H908_NorIsItIfTheFloodHasManyChains) {
   EXPECT_THAT(ever_shed, testing::AllOf(testing::Not(IsEmpty()), testing::Each(testing::Gt(0))));
 }
 
-TEST_F(Shedding, Open_H908_NorIsItIfTheFloodGrowsSlowly) {
+TEST_F(Shedding, H908_NorIsItIfTheFloodGrowsSlowly) {
   shedder = Shedder(0.5);
   chains = {{"neighbour", 90'000}, {"flooder", 90'000}};
   for (; chains[1].rate < 130'000; chains[1].rate += 1000) run(kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(ever_shed, testing::ElementsAre(1)), "");
+  EXPECT_THAT(ever_shed, testing::ElementsAre(1));
 }
 
 TEST_F(Shedding, H908_ASteadyTenantIsShedIfThatIsNotEnough) {
@@ -215,137 +213,6 @@ TEST_F(Shedding, WhatAnotherNodeHasShedIsNoOverflow) {
   chains[0].shed_elsewhere = true;
   run(30 * kSecond);
   EXPECT_THAT(ever_shed, IsEmpty());
-}
-
-// A verifier with one core, of which each chain that has a backlog gets as much.
-class VerifierShedding : public testing::Test {
- protected:
-  struct Chain {
-    std::string tenant;
-    double rate = 0;
-    double cost = 0;                               // Seconds for a packet.
-    std::deque<std::pair<Nanos, double>> backlog;  // When some came, and the time that they need.
-    double packets = 0;
-    double spent = 0;
-    Nanos shadow_until = kLongAgo;
-    Nanos unwatched = 0;
-  };
-
-  void run(Nanos length) {
-    constexpr double kStep = 0.2;
-    for (const Nanos end = now + length; now < end; now += Shedder::kLookEvery) {
-      std::vector<Shedder::Load> loads;
-      for (ChainId id = 0; Chain & chain : chains) {
-        chain.packets += chain.rate * kStep;
-        if (shedder.shed().contains(id)) {
-          chain.unwatched += Shedder::kLookEvery;
-          chain.shadow_until = now + 3 * kSecond;
-        } else {
-          const double dearness = now < chain.shadow_until ? shadow_cost
-                                  : chain.backlog.empty()  ? 1
-                                                           : late_cost;
-          chain.backlog.emplace_back(now, chain.rate * kStep * chain.cost * dearness);
-        }
-        for (double left = kStep / static_cast<double>(chains.size()); left > 0 && !chain.backlog.empty();) {
-          double& needed = chain.backlog.front().second;
-          const double spent = std::min(left, needed);
-          chain.spent += spent, left -= spent, needed -= spent;
-          if (needed == 0) chain.backlog.pop_front();
-        }
-        const Nanos through = chain.backlog.empty() ? now : chain.backlog.front().first;
-        loads.push_back({.chain = id++,
-                         .tenant = chain.tenant,
-                         .packets = static_cast<uint64_t>(chain.packets),
-                         .counted_through = now,
-                         .lag = now - through,
-                         .spent = static_cast<Nanos>(chain.spent * kSecond),
-                         .settling = through < chain.shadow_until});
-      }
-      shedder.look(now, loads);
-    }
-  }
-
-  std::vector<Chain> chains;
-  double shadow_cost = 4;
-  double late_cost = 1;  // Of the packets that come while it has a backlog.
-  Nanos now = 0;
-  Shedder shedder{1};
-};
-
-TEST_F(VerifierShedding, H907_AChainStaysWatchedAfterABurstThoughItsShadowIsDear) {
-  chains = {{"a", 300'000, 1.5e-6}};
-  run(5 * kSecond);
-  chains[0].rate = 1'500'000;
-  run(5 * kSecond);
-  chains[0].rate = 300'000;
-  run(8 * kSecond);
-  ASSERT_GT(std::exchange(chains[0].unwatched, 0), 0);
-  run(60 * kSecond);
-  EXPECT_EQ(chains[0].unwatched, 0);
-  EXPECT_THAT(chains[0].backlog, IsEmpty());
-}
-
-TEST_F(VerifierShedding, H907_SoItDoesIfItTakesMostOfACore) {
-  shadow_cost = 7;  // As measured.
-  chains = {{"a", 300'000, 2e-6}};
-  run(5 * kSecond);
-  chains[0].rate = 1'500'000;
-  run(5 * kSecond);
-  chains[0].rate = 300'000;
-  run(40 * kSecond);
-  chains[0].unwatched = 0;
-  run(60 * kSecond);
-  EXPECT_EQ(chains[0].unwatched, 0);
-}
-
-TEST_F(VerifierShedding, Open_H907_SoItDoesIfItsBacklogIsDearToo) {
-  shadow_cost = 7;
-  late_cost = 1.6;
-  chains = {{"a", 300'000, 2.4e-6}};
-  run(10 * kSecond);
-  chains[0].shadow_until = now + 3 * kSecond;
-  run(60 * kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(chains[0].unwatched, 0), "");
-}
-
-TEST_F(VerifierShedding, H907_SoItDoesAfterASkip) {
-  shadow_cost = 7;
-  chains = {{"a", 300'000, 2e-6}};
-  run(10 * kSecond);
-  shedder.look(now, {});
-  now += Shedder::kLookEvery;
-  chains[0].shadow_until = now + 3 * kSecond;
-  run(60 * kSecond);
-  EXPECT_EQ(chains[0].unwatched, 0);
-}
-
-TEST_F(VerifierShedding, H907_AFloodThatGoesOnGetsNoSuchTime) {
-  chains = {{"a", 300'000, 2e-6}};
-  run(5 * kSecond);
-  chains[0].rate = 1'500'000;
-  for (int second = 0; second < 120; ++second) {
-    run(kSecond);
-    ASSERT_LT(chains[0].backlog.size() * Shedder::kLookEvery, 8 * kSecond);
-  }
-}
-
-TEST_F(VerifierShedding, H907_ABurstThatIsOverIsWorkedOffWhole) {
-  chains = {{"a", 300'000, 1.5e-6}};
-  run(5 * kSecond);
-  chains[0].rate = 3'000'000;
-  run(kSecond);
-  chains[0].rate = 300'000;
-  run(20 * kSecond);
-  EXPECT_EQ(chains[0].unwatched, 0);
-}
-
-TEST_F(VerifierShedding, H908_TheTenantThatTakesMostTimePaysThoughItHasFewerPackets) {
-  chains = {{"blocked", 1000, 20e-6}, {"neighbour", 180'000, 2e-6}};
-  run(5 * kSecond);
-  chains[0].rate = 150'000;
-  run(60 * kSecond);
-  EXPECT_GT(chains[0].unwatched, 30 * kSecond);
-  EXPECT_EQ(chains[1].unwatched, 0);
 }
 
 }  // namespace

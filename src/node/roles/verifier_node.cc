@@ -103,8 +103,10 @@ void VerifierNode::report(io::Metrics& metrics) {
   metrics.counter("chainwitness_replays_total", "Times that a chain's logs were read again.", stats.replays);
   metrics.counter("chainwitness_backlogs_skipped_total",
                   "Times that a chain could not catch up, and left a gap.", stats.backlogs_skipped);
-  metrics.gauge("chainwitness_chains_shed", "Chains that go unwatched, since it or a tap is overloaded.",
+  metrics.gauge("chainwitness_chains_shed", "Chains that go unwatched, since a tap is overloaded.",
                 stats.chains_shed);
+  metrics.gauge("chainwitness_chains_coarse",
+                "Chains whose packets it only counts, for want of time or memory.", stats.chains_coarse);
 
   const ledger::Sink::Stats saving = sink_.stats();
   metrics.counter("chainwitness_verdicts_saved_total", "Verdicts that the ledger has acknowledged.",

@@ -1,6 +1,4 @@
 // A flood of packets that the tagger never saw is told, and hides nothing.
-#include <gtest/gtest-spi.h>
-
 #include "base/verdict_text.h"
 #include "lab/check/findings.h"
 #include "tests/verify/verdicts/expect.h"
@@ -155,12 +153,18 @@ TEST_F(Junk, N2760_LeavesNoBlockVouchedForThatItMayHoldAForgeryOf) {
   EXPECT_FALSE(block.intact);
 }
 
-TEST_F(Junk, Open_H901_HidesNoDropThoughItOutgrowsTheVerifier) {
-  service().limit_memory(32 << 20);
-  chain_.play = [](size_t /*hop*/, const Datagram& datagram) { return PlayedChain::serial(datagram) == 500; };
+TEST_F(Junk, H901_HidesNoDropThoughItOutgrowsTheVerifier) {
+  service().limit_memory(8 << 20);
+  chain_.play = [](size_t hop, const Datagram& datagram) {
+    const uint32_t serial = PlayedChain::serial(datagram);
+    return hop % 2 == 0 && hop != kLink && serial >= 500 && serial < 1000 && serial % 100 == hop;
+  };
   flood(200, 2 * kSecond);
-  const uint64_t told = chain_.findings()["drop tagger>firewall"];
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(told, 1), "");
+  EXPECT_THAT(chain_.findings(),
+              testing::IsSupersetOf(
+                  {Pair("drop tagger>firewall", 5), Pair("drop firewall>ids", 5), Pair("drop dpi>exit", 5)}));
+  EXPECT_EQ(service().stats().backlogs_skipped, 1);
+  EXPECT_LT(chain_.lag(), 2 * kSecond);
 }
 
 TEST_F(Junk, H902_IsToldThoughItsBacklogIsSkipped) {

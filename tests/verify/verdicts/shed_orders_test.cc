@@ -1,4 +1,4 @@
-// The verifier's side of shedding: which orders its taps get, and when.
+// The verifier's part in a tap's shedding: which orders its taps get, and when.
 
 #include "tap/pull_service.h"
 #include "tests/verify/verdicts/played_chain.h"
@@ -75,32 +75,24 @@ class ShedOrders : public testing::Test {
   uint32_t serial_ = 0;
 };
 
-TEST_F(ShedOrders, GoToEveryTapWhileTheVerifierFallsBehind) {
+TEST_F(ShedOrders, H907_AreNotGivenForTheVerifiersSake) {
   flood(kSecond);
-  EXPECT_EQ(orders, 0);
-
   chain.verifier->set_disk_time(3 * kSecond);  // A side thread's step takes so long.
   flood(1500 * kMillisecond);
-  EXPECT_THAT(shed, Each(true));
-  EXPECT_EQ(chains_shed(), 1);
-  const Nanos then = chain.tap(0).wall();
-
   chain.verifier->set_disk_time(kMillisecond);
-  for (int second = 0; second < 20 && chains_shed() > 0; ++second) flood(kSecond);
-  flood(kSecond);
-  EXPECT_THAT(shed, Each(false));
+  flood(4 * kSecond);
+  EXPECT_EQ(orders, 0);
   EXPECT_LT(chain.lag(), 2 * kSecond);
   EXPECT_THAT(chain.findings(), IsEmpty());
-  EXPECT_TRUE(std::ranges::any_of(chain.saved().verdicts, [=](const Verdict& verdict) {
-    return verdict.flow == kStrayFlow && verdict.where == "tagger" && verdict.first_time <= then &&
-           then <= verdict.last_time;
-  }));
+  for (const Verdict& verdict : chain.saved().verdicts)
+    EXPECT_TRUE(verdict.reason != Reason::kTapOverflow && !verdict.open_ended);
 }
 
 TEST_F(ShedOrders, GoToEveryTapWhileOneOfThemIsOverloaded) {
   ids_is_overloaded = true;
   flood(kSecond);
   EXPECT_THAT(shed, Each(true));
+  EXPECT_EQ(chains_shed(), 1);
   const size_t so_far = orders;
   flood(kSecond);
   EXPECT_GE(orders, so_far + shed.size()) << "An order runs out unless it is renewed";

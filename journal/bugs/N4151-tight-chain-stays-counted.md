@@ -1,0 +1,14 @@
+# N4151: A busy chain whose share of `memory_mib` fits its steady load, but no replay, stays counted after one burst.
+
+Status: open
+Class: CAUTIOUS
+
+**Found by.** A developer (a model), in the simulator.
+
+**What happens.** A chain of 200,000 packets/s runs in a budget of 64 MiB. A [coarse spell](../coarse-counting.md) ends with 4.5 s of backlog, and working that off outgrows the share, so the next spell begins.
+Its drops are told, but for those at the seams, and its blocks read `tap_blind`. With 512 MiB it comes back.
+
+**Tried.** Pausing the exit's feed at 65,000 packets, and lending twice the share. Neither was enough. We think that the half second after a gap, which is not sifted, then reaches the core all at once.
+Skipping to the present fits, and was what it did before. It loses the drops of the last 3.5 s, so a link could hide some in each spell.
+
+**Test.** `BusyChain.Open_N4151_*`, which is expected to fail.

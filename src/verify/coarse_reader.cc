@@ -1,0 +1,88 @@
+#include "verify/coarse_reader.h"
+
+#include "tap/log.h"
+
+namespace cw::verify {
+namespace {
+
+constexpr Nanos kReportEvery = kSecond;
+constexpr Nanos kMostCountedAtOnce = 10 * kSecond;  // It takes some milliseconds.
+constexpr Nanos kCountedUpTo = kSecond;             // Within this of the present, it has no backlog.
+
+// A finding that straddles the end of a spell is lost. A lossy hop always has one, so the wait is bounded.
+constexpr Nanos kLongestOvertime = 4 * kSecond;
+
+}  // namespace
+
+CoarseReader::CoarseReader(Runtime& runtime, const recover::Span& span, ChainFeeds& feeds, ChainList& list,
+                           Options options)
+    : runtime_(runtime),
+      feeds_(feeds),
+      list_(list),
+      options_(std::move(options)),
+      settings_version_(span.chain().version()),
+      verifier_(span, list.checkpoint()) {
+  feeds_.subscribe(*this, span, list.checkpoint(), list.mark(), false, began_,
+                   [this](size_t point) { return verifier_.wanted_of(point); });
+}
+
+void CoarseReader::on_start(size_t point, const tap::LogStart& start, Nanos offset) {
+  const Nanos since = start.since > kLongAgo ? start.since + offset : kLongAgo;
+  verifier_.start(point, start, offset, feeds_.error_at(point, since, runtime_.now()));
+}
+
+void CoarseReader::on_tallies(size_t point, std::span<const tap::Tally> tallies, Nanos offset) {
+  for (const tap::Tally& tally : tallies)
+    verifier_.add(point, tally, offset, feeds_.error_at(point, tally.first + offset, runtime_.now()));
+}
+
+bool CoarseReader::tend(Nanos lease_end) {
+  if (clock_jumped_) return false;
+  const Nanos now = runtime_.now();
+  count(lease_end);
+  feeds_.find_silent(now, kForever);
+  const bool is_held_up = feeds_.stuck(now) || !feeds_.are_all_wanted();
+  if (!is_held_up && now < saved_at_ + kReportEvery) return true;
+  save();
+  const bool has_served = verifier_.counted_through() > now - kCountedUpTo &&
+                          verifier_.reported_through() > kLongAgo &&
+                          (verifier_.has_eased() || verifier_.reported_through() > began_ + options_.spell);
+  served_at_ = has_served ? std::min(served_at_, now) : kForever;
+  return !is_held_up && (!has_served || (verifier_.has_untold() && now < served_at_ + kLongestOvertime));
+}
+
+void CoarseReader::count(Nanos lease_end) {
+  Nanos through = lease_end;
+  for (size_t point = 0; point < feeds_.size(); ++point) {
+    feeds_.read_lapses(point, runtime_.now(), [&](const tap::Lapse& lapse, Nanos offset, Nanos error) {
+      verifier_.add(point, lapse, offset, error);
+    });
+    // A later tally's bounds must begin after this, however roughly it is placed.
+    const Nanos complete = feeds_.through(point);
+    if (complete <= kLongAgo) return;
+    through = std::min(through, complete - feeds_.error_at(point, complete, runtime_.now()) - kClockError);
+  }
+  verifier_.advance(through, std::max(feeds_.unsure_until(), feeds_.doubt_until()), kMostCountedAtOnce);
+}
+
+void CoarseReader::save() {
+  std::optional<CoarseVerifier::Report> report = verifier_.take_report();
+  if (!report) return;
+  saved_at_ = runtime_.now();
+  std::optional<Verdict> verdict;
+  if (const Stray& stray = report->stray; stray.notes.has_findings()) {
+    const Nanos offset = feeds_.link(0).wall_offset().value_or(runtime_.wall() - saved_at_);
+    const Nanos error = feeds_.link(0).worst_error();
+    const Nanos last = std::max(stray.last, options_.decided);
+    verdict = {.flow = kStrayFlow,
+               .packets = stray.notes.extras,
+               .first_time = tap::floor_to(stray.first + offset - error, kMicrosecond),
+               .last_time = tap::ceil_to(last + offset + error, kMicrosecond),
+               .settings_version = settings_version_};
+    stray.notes.tell_findings(*verdict);
+    options_.on_verdict(*verdict);
+  }
+  list_.add_count(std::move(verdict), std::move(report->counted), options_.decided);
+}
+
+}  // namespace cw::verify

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "verify/chain_feeds.h"
+#include "verify/chain_list.h"
+#include "verify/coarse_verifier.h"
+
+namespace cw::verify {
+
+// Runs a CoarseVerifier between a chain's feeds and its list, for one spell. The feeds must be linked to the
+// span, and are subscribed for as long as this lives.
+class CoarseReader final : private TapLink::Reader {
+ public:
+  struct Options {
+    std::string tenant;
+    Nanos spell = 0;           // It counts so much of the chain's time from now on, unless its load eases.
+    Nanos decided = kLongAgo;  // Readers may have been told that the chain is complete up to this.
+    std::function<void(const Verdict&)> on_verdict;
+  };
+
+  CoarseReader(Runtime& runtime, const recover::Span& span, ChainFeeds& feeds, ChainList& list,
+               Options options);
+  ~CoarseReader() override { feeds_.unsubscribe(); }
+  CoarseReader(const CoarseReader&) = delete;
+  CoarseReader& operator=(const CoarseReader&) = delete;
+
+  // Call it a few times a second. It counts no log past `lease_end`. Returns false once the spell is over,
+  // and a ChainVerifier should go on from the list's checkpoint.
+  bool tend(Nanos lease_end);
+
+ private:
+  const std::string& tenant() const override { return options_.tenant; }
+  void on_start(size_t point, const tap::LogStart& start, Nanos offset) override;
+  void on_tallies(size_t point, std::span<const tap::Tally> tallies, Nanos offset) override;
+  void on_clock_jump() override { clock_jumped_ = true; }
+  void on_runs(size_t /*point*/, std::vector<tap::Run> /*runs*/, Nanos /*offset*/) override {}
+  void on_evidence(size_t /*point*/, tap::Evidence /*evidence*/) override {}
+  void on_hurried(size_t /*point*/) override {}
+  void on_lapse() override {}
+  void on_end() override {}
+  void on_held() override {}
+  void expect_runs(size_t /*point*/) const override {}
+
+  void count(Nanos lease_end);
+  void save();
+
+  Runtime& runtime_;
+  ChainFeeds& feeds_;
+  ChainList& list_;
+  Options options_;
+  uint32_t settings_version_;
+  CoarseVerifier verifier_;
+  Nanos began_ = runtime_.now();
+  Nanos saved_at_ = kLongAgo;
+  Nanos served_at_ = kForever;  // Since then the spell could have ended.
+  bool clock_jumped_ = false;
+};
+
+}  // namespace cw::verify

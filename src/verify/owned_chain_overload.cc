@@ -1,0 +1,91 @@
+// What an OwnedChain does when its verifier or one of its taps is short of time or memory.
+#include <spdlog/spdlog.h>
+
+#include "verify/owned_chain.h"
+
+namespace cw::verify {
+namespace {
+
+// Past this it reads no more from the exit until it has caught up. To begin again would meet the same
+// backlog.
+constexpr size_t kMostBacklog = 4'000'000;
+
+// A coarse spell that follows another so soon is twice as long, since each change of verifiers has a seam. No
+// block has its record until the spell ends.
+constexpr Nanos kRelapseWithin = 30 * kSecond;
+constexpr Nanos kShortestSpell = 4 * kSecond;
+constexpr Nanos kLongestSpell = 32 * kSecond;
+
+constexpr Nanos kTapRepeatsWithin = 800 * kMillisecond;  // That it is overloaded.
+
+}  // namespace
+
+void OwnedChain::count_memory(size_t bytes) {
+  bytes -= bytes % kMemoryGrain;
+  if (std::exchange(counted_bytes_, bytes) != bytes) host_.memory.set(tenant(), settings_.id(), bytes);
+}
+
+// What piles up while a tap is away can be read again when it is back.
+void OwnedChain::give_up_memory() {
+  if (!heavy_ || heavy_->bytes == 0) {
+    give([](ChainVerifier& verifier) { verifier.forget_told(); });
+    return count_memory(0);
+  }
+  // Only a checkpoint keeps what it has found and not yet told, so it is counted again when its step ends.
+  if (away()) return count_memory(0);
+  if (!feeds_.all_give(host_.runtime.now())) return set_aside();
+  give_up_backlog("has more than its tenant's share of memory");
+}
+
+void OwnedChain::watch_memory(size_t backlog) {
+  if ((backlog > kMostBacklog / (backed_up_ ? 2 : 1)) == backed_up_) return;
+  backed_up_ = !backed_up_;
+  feeds_.set_reading(reading_, !backed_up_);
+}
+
+void OwnedChain::watch_backlog(Nanos now) {
+  // Waits for packets that may yet come can also keep a chain far behind, and those end in verdicts.
+  const bool overworked = (away() || backed_up_ || !reading_) && feeds_.all_give(now);
+  if (swamping_.look(now, worked_through_, overworked) ||
+      catch_up_.hopeless(now, decided_through(), overworked, feeds_.through()))
+    return give_up_backlog("cannot catch up");
+  list_->set_wasted(catch_up_.wasted() / kSecond, decided_through());
+}
+
+void OwnedChain::give_up_backlog(std::string_view why) {
+  if (!verifier_) return;
+  const Nanos now = host_.runtime.now();
+  ++host_.counters.backlogs_skipped;
+  set_aside();
+  const recover::Span span = link_feeds();
+  // A count needs one path, sure clocks, and to know what has been told.
+  if (next_path_ || settings_.removed() || !feeds_.are_all_wanted() || !clocks_recalled_ ||
+      list_->skipping() || list_->mark().log == 0 || !CoarseVerifier::can_follow(span, list_->checkpoint())) {
+    spdlog::warn("chain {} {}, so its backlog is left unverifiable", settings_.id(), why);
+    list_->skip();
+    return resume();
+  }
+  spdlog::warn("chain {} {}, so its packets are only counted for now", settings_.id(), why);
+  const bool has_relapsed = now < coarse_until_ + kRelapseWithin;
+  coarse_spell_ = has_relapsed ? std::min(2 * coarse_spell_, kLongestSpell) : kShortestSpell;
+  coarse_ = std::make_unique<CoarseReader>(
+      host_.runtime, span, feeds_, *list_,
+      CoarseReader::Options{tenant(), coarse_spell_, decided_,
+                            [this](const Verdict& verdict) { host_.counters.add(verdict); }});
+}
+
+void OwnedChain::tend_coarse() {
+  note_clocks();
+  if (coarse_->tend(host_.lease_end) && !settings_.removed()) return;
+  catch_up_ = CatchUp();
+  rewind();
+}
+
+// What only some points have logged costs many times the usual, so all of the chain's taps shed it together.
+void OwnedChain::relay_shedding() {
+  const bool was_shed = std::exchange(shed_, tap_overloaded_at_ + kTapRepeatsWithin > host_.runtime.now());
+  for (size_t point = 0; (was_shed || shed_) && point < feeds_.size(); ++point)
+    feeds_.link(point).order({settings_.id(), shed_});
+}
+
+}  // namespace cw::verify
