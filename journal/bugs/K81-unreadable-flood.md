@@ -1,6 +1,6 @@
 # K81: Past 255 tenants or 500 runs of VNIs, an inline tap's tenants share a socket, so one's flood drops another's packets.
 
-Status: open
+Status: fixed
 Class: HARM
 
 **Found by.** The project's own documents.
@@ -22,4 +22,9 @@ flood, and a neighbour's block that lacks packets must wait for them, and is the
 
 **Reopened.** This entry was "a flood that an inline tap cannot even read costs other tenants packets", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: Past 255 tenants or 500 runs of VNIs, an inline tap's tenants share a socket, so one's flood drops another's packets. Never tried on a card that merges.
 
-**Test of what is open.** `tests/bugs/operator/flood_among_many_tenants_costs_packets.py`, which is expected to fail. With 260 tenants, 79 of the neighbour's 900 packets arrived. With two, all did.
+**Test of what is open.** A script, `flood_among_many_tenants_costs_packets.py`. With 260 tenants, 79 of the neighbour's 900 packets arrived. With two, all did.
+
+**Second fix.** Group 0 refuses a chain that would give an inline tap over 255 tenants or 500 runs. A run may span unused VNIs, so removing a chain never splits one. Only commands of edition 5 are refused, so old logs replay.
+A tap that an earlier release took past a limit keeps its chains, and the upgrade steps say to move some. A card that merges is still untried.
+
+**Test.** `Commands.K81_*` and `TenantLanes.K81_*` replace that script, whose cluster is now refused.

@@ -1,14 +1,18 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/point.h"
 #include "control/edit.h"
+#include "control/limits.h"
 #include "control/rollback.h"
 #include "control/spec_rules.h"
 
 namespace cw::control {
 namespace {
+
+constexpr uint32_t kEditionOfTenantQueues = 5;
 
 std::string named(const pb::Chain& chain) {
   return fmt::format("chain '{}' of tenant '{}'", chain.name(), chain.tenant());
@@ -204,6 +208,50 @@ Status check_places(const Holds& holds, const Watchers& watchers, const pb::Chai
   return {};
 }
 
+using TenantsByVni = std::map<uint32_t, std::string_view>;
+
+// An inline tap has a queue for each tenant, and a rule that steers each run of one tenant's VNIs there.
+Status check_queues(const std::string& tap, const TenantsByVni& tenants) {
+  std::vector<std::string_view> runs;
+  std::ranges::unique_copy(std::views::values(tenants), std::back_inserter(runs));
+  const size_t count = std::set(runs.begin(), runs.end()).size();
+  if (count > kMaxInlineTenants) {
+    return fail(Code::kLimit,
+                "inline tap '{}' would have {} tenants, and can keep only {} apart; use another tap", tap,
+                count, kMaxInlineTenants);
+  }
+  if (runs.size() <= kMaxInlineRuns) return {};
+  return fail(
+      Code::kLimit,
+      "inline tap '{}' would have {} runs of one tenant's VNIs, and can keep only {} apart; take a VNI "
+      "next to one of the tenant's, or use another tap",
+      tap, runs.size(), kMaxInlineRuns);
+}
+
+// A tap that an earlier release let pass the limits keeps its chains, and gets no more.
+Status check_inline_taps(const ClusterState& state, std::span<const pb::Chain> chains) {
+  std::map<std::string, TenantsByVni> growing;
+  for (const pb::Chain& chain : chains) {
+    const pb::ChainRecord* old = state.chain(chain.tenant(), chain.name());
+    if (old != nullptr && old->chain().vni() == chain.vni()) continue;
+    for (const pb::Tap* tap : taps_of(chain)) {
+      if (!in_kernel(*tap)) growing[tap->node()][chain.vni()] = chain.tenant();
+    }
+  }
+  for (auto& [name, tenants] : growing) {
+    const auto is_inline_here = [&name](const pb::Tap* tap) {
+      return tap->node() == name && !in_kernel(*tap);
+    };
+    for (const ChainId id : state.work(name).chains) {
+      const pb::Chain& chain = state.chain(id)->chain();
+      if (std::ranges::any_of(taps_of(chain), is_inline_here))
+        tenants.try_emplace(chain.vni(), chain.tenant());
+    }
+    if (Status room = check_queues(name, tenants); !room) return room;
+  }
+  return {};
+}
+
 }  // namespace
 
 Status admit_chains(Edit edit, std::span<const pb::Chain> chains, const FindNode& find_node) {
@@ -222,7 +270,7 @@ Status admit_chains(Edit edit, std::span<const pb::Chain> chains, const FindNode
     if (admitted) admitted = watchers.check_tunnels(chain);
     if (!admitted) return about_chain(spec_of(chain), admitted.error());
   }
-  return {};
+  return edit.is_under(kEditionOfTenantQueues) ? check_inline_taps(state, chains) : Status();
 }
 
 Status admit_addresses(const ClusterState& state, const pb::NodeSpec& node) {

@@ -5,6 +5,19 @@
 #include <algorithm>
 
 namespace cw::node {
+namespace {
+
+std::vector<io::UdpPort::Range> runs_of(const std::map<uint32_t, size_t>& lanes_by_vni, bool spans_gaps) {
+  std::vector<io::UdpPort::Range> runs;
+  for (const auto& [vni, lane] : lanes_by_vni) {
+    if (runs.empty() || runs.back().queue != lane || (!spans_gaps && runs.back().last + 1 != vni))
+      runs.push_back({vni, vni, lane});
+    runs.back().last = vni;
+  }
+  return runs;
+}
+
+}  // namespace
 
 void TenantLanes::add(ChainId chain, uint32_t vni, const std::string& tenant) {
   if (const auto holder = by_vni_.find(vni); holder != by_vni_.end()) {
@@ -42,21 +55,13 @@ std::vector<io::UdpPort::Range> TenantLanes::take_ranges() {
   changed_ = false;
   std::map<uint32_t, size_t> sorted;
   for (const auto& [vni, member] : by_vni_) sorted.emplace(vni, member.lane);
-  std::vector<io::UdpPort::Range> ranges;
-  size_t sharing = 0;
-  for (const auto& [vni, lane] : sorted) {
-    if (!ranges.empty() && ranges.back().queue == lane && ranges.back().last + 1 == vni) {
-      ranges.back().last = vni;
-    } else if (lane != 0 && ranges.size() < io::UdpPort::kMostRanges) {
-      ranges.push_back({vni, vni, lane});
-    } else {
-      ++sharing;
-    }
-  }
-  if (sharing > 0)
-    spdlog::warn(
-        "this tap has too many tenants or scattered VNIs to keep apart, so {} chain(s) share a queue",
-        sharing);
+  std::vector<io::UdpPort::Range> ranges = runs_of(sorted, false);
+  if (ranges.size() > io::UdpPort::kMostRanges) ranges = runs_of(sorted, true);
+  const size_t wanted = ranges.size();
+  std::erase_if(ranges, [](const io::UdpPort::Range& range) { return range.queue == 0; });
+  ranges.resize(std::min(ranges.size(), io::UdpPort::kMostRanges));
+  if (ranges.size() < wanted)
+    spdlog::warn("this tap has too many tenants or scattered VNIs to keep apart, so some share a queue");
   return ranges;
 }
 

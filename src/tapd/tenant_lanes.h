@@ -11,7 +11,7 @@ namespace cw::node {
 
 // Gives each tenant of an inline tap a lane, so that its flood costs no other a packet. A lane has a queue of
 // its own at each port, and its packets share no train with another's. Lane 0 has the datagrams of no chain,
-// and those of the tenants and VNIs that are past UdpPort's limits.
+// and those of the tenants and VNIs that are past UdpPort's limits, which only an earlier release admitted.
 class TenantLanes {
  public:
   void add(ChainId chain, uint32_t vni, const std::string& tenant);
@@ -24,6 +24,9 @@ class TenantLanes {
 
   // Whether the ranges have changed since they were last taken.
   bool changed() const { return changed_; }
+
+  // If they would be too many, a tenant's ranges take in the unused VNIs between its own. So no removal of a
+  // chain brings a tap past the limit.
   std::vector<io::UdpPort::Range> take_ranges();
 
  private:

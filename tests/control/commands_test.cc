@@ -328,6 +328,32 @@ TEST_F(Commands, N1390_AVniIsReusedInlineOnlyThroughTheSameTapsAndFunctions) {
   EXPECT_EQ(run(apply({chain("new", 1)})).added(), 1);
 }
 
+TEST_F(Commands, K81_AnInlineTapGetsNoMoreTenantsThanItCanKeepApart) {
+  const auto add = [](size_t number, auto make) {
+    const std::string tenant = fmt::format("t{}", number);
+    Command command = apply({make(tenant, 1000 + number, tenant)});
+    pb::TenantSpec& spec = *command.mutable_apply()->add_tenants();
+    spec.set_name(tenant);
+    spec.set_token_hash(hash_token(tenant));
+    return command;
+  };
+  for (size_t number = 2; number <= kMaxInlineTenants; ++number)
+    ASSERT_EQ(run(add(number, chain)).added(), 1);
+  EXPECT_THAT(run(add(300, chain)).error(), HasSubstr("would have 256 tenants"));
+  EXPECT_EQ(run(add(301, watched)).added(), 1);
+  EXPECT_EQ(run(apply({chain("second", 2)})).added(), 1);
+}
+
+TEST_F(Commands, K81_NorMoreRunsOfVnis) {
+  Command command;
+  for (uint32_t run = 2; run <= kMaxInlineRuns; ++run)
+    *command.mutable_apply()->add_chains() =
+        chain(fmt::format("c{}", run), 10 * run, run % 2 ? "acme" : "other");
+  ASSERT_EQ(run(command).added(), kMaxInlineRuns - 1);
+  EXPECT_THAT(run(apply({chain("last", 6000)})).error(), HasSubstr("would have 501 runs"));
+  EXPECT_EQ(run(apply({chain("beside", 33), chain("last", 6000, "other")})).added(), 2);
+}
+
 TEST_F(Commands, G16_NoTwoChainsHaveTheSameFramesAtATap) {
   const auto at = [](const std::string& name, uint32_t vni, const std::string& point) {
     pb::ChainSpec spec = watched(name, vni);

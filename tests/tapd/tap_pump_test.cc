@@ -322,6 +322,17 @@ TEST_P(TwoTenants, TrainsThatMixThemReorderNothingAndAreTakenApart) {
 INSTANTIATE_TEST_SUITE_P(Roles, TwoTenants,
                          testing::Values(tap::Role::kTagger, tap::Role::kWitness, tap::Role::kExit));
 
+TEST(TenantLanes, K81_ScatteredVnisOfOneTenantAreOneRunIfTheyMust) {
+  TenantLanes lanes;
+  for (ChainId id = 1; id <= 500; ++id) lanes.add(id, 2 * id, "scattered");
+  EXPECT_EQ(lanes.take_ranges().size(), 500);
+  lanes.add(501, 2000, "last");
+  const std::vector<io::UdpPort::Range> ranges = lanes.take_ranges();
+  ASSERT_EQ(ranges.size(), 2);
+  EXPECT_EQ(std::tuple(ranges[0].first, ranges[0].last, ranges[0].queue), std::tuple(2, 1000, 1));
+  EXPECT_EQ(std::tuple(ranges[1].first, ranges[1].last, ranges[1].queue), std::tuple(2000, 2000, 2));
+}
+
 TEST(TenantLanes, PastThePortsLimitsChainsShareTheFirstQueue) {
   TenantLanes lanes;
   for (ChainId id = 1; id <= 300; ++id) lanes.add(id, 2 * id, std::to_string(id));
@@ -330,7 +341,7 @@ TEST(TenantLanes, PastThePortsLimitsChainsShareTheFirstQueue) {
   lanes.remove(7);
   lanes.add(301, 1, "new");
   EXPECT_EQ(lanes.lane_of(1), 7);
-  for (ChainId id = 1000; id < 1400; ++id) lanes.add(id, 2 * id, "1");
+  for (ChainId id = 1000; id < 1400; ++id) lanes.add(id, 2 * id, std::to_string(1 + id % 2));
   const std::vector<io::UdpPort::Range> ranges = lanes.take_ranges();
   EXPECT_EQ(ranges.size(), io::UdpPort::kMostRanges);
   EXPECT_TRUE(io::UdpPort(open_socket()).steer(ranges));
