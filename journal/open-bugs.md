@@ -8,18 +8,13 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 
 ## Tenants' packets are harmed
 
-- [K78](bugs/K78-inline-delay-past-max.md): an inline tagger that wakes later than usual holds packets past `max_delay`.
-- [K81](bugs/K81-unreadable-flood.md): Past 255 tenants or 500 runs of VNIs, an inline tap's tenants share a socket, so one's flood drops another's packets.
 - [N2180](bugs/N2180-short-merged-frame-is-lost.md): If neither its sender's SYN nor the link that it came by shows the sender's MTU, an inline tagger leaves a merged TCP frame of 1,451 to 1,500 bytes uncut, so that a later link loses it.
 - [N2323](bugs/N2323-release-overflows-short-shaper.md): The end of a hold can overflow a short queue or a policer that the tagger cannot see, as on another host, so packets are lost and the function is accused.
 - [U23](bugs/U23-busy-kernel-tagger-adds-6.md): A busy kernel tagger adds 6.7 to 8.6 ms at p99 against a max_delay of 3, and a shared train holds other tenants' packets, even with carries = "none".
 
 ## Tampering reads clean, or gets no finding
 
-- [H901](bugs/H901-junk-sheds-chain-and-hides-drops.md): More junk from a link than a verifier has time or memory for makes it skip, so that drops meanwhile get no finding.
-- [H907](bugs/H907-one-burst-sheds-chain-for-good.md): A chain that leaves its verifier little time to spare can be shed again and again after one burst, and its drops go untold.
-- [H908](bugs/H908-blocked-flood-sheds-neighbour.md): A flood that grows slowly can get a neighbour shed that is over half as busy, and its drops then go untold.
-- [N3300](bugs/N3300-skip-for-memory-causes-the-next.md): A busy chain that only just fits its share of `memory_mib` skips again and again after one burst, so its drops go untold.
+- [N4150](bugs/N4150-count-misses-some-drops.md): While a chain is only counted, some single deeds get no finding.
 
 ## Security
 
@@ -68,6 +63,7 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 - [N3340](bugs/N3340-left-out-frames-fill-a-share.md): On a trunk, a flood that a chain leaves out by protocol or port, or by direction at the witness of a function with `reject`, takes that chain's room in a paused tap's ring.
 - [N3341](bugs/N3341-merged-tunnel-frame-begins-no-spell.md): On Debian's Linux 6.12.124 no spell begins with a merged frame in a tunnel, so a chain of only such frames cannot carry its MACs.
 - [N3380](bugs/N3380-reload-loses-left-chains-log.md): A reload of a witness that was taken out of a chain loses its unread log, so tampering in that backlog gets no finding.
+- [N4151](bugs/N4151-tight-chain-stays-counted.md): A busy chain whose share of `memory_mib` fits its steady load, but no replay, stays counted after one burst.
 - [N4300](bugs/N4300-deed-beside-overflow-only-doubted.md): In a few simulated seeds in 100,000, a deed beside a tap's overflow is only doubted, where the audit wants a finding.
 - [N4301](bugs/N4301-failover-bench-unknown-blocks-vary.md): In `bench failover` on busy cores, one or two blocks of 1.8 million are of unknown contents in one run and not in another.
 - [U7](bugs/U7-move-trimmed-checkpoint-excuses-injections.md): A function that may hold very many packets can inject with only a doubt for 30 s, after a move or a new key.
