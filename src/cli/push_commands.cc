@@ -6,8 +6,27 @@
 namespace cw::cli {
 namespace {
 
-Result<int> list(OperatorClient& client, const Text& tenant) {
-  const auto list = client.ask<pb::DestinationList>("GET", for_tenant("/v1/destinations", tenant));
+// Whose destinations a command is about.
+class DestinationOwner {
+ public:
+  explicit DestinationOwner(CLI::App& command) : tenant_(add_tenant_option(command)) {
+    command
+        .add_flag("--all-tenants", *is_provider_,
+                  "For the operator: its own, which get every tenant's incidents")
+        ->excludes("--tenant");
+  }
+
+  std::string path(const std::string& rest = "") const {
+    return *is_provider_ ? "destinations" + rest : for_tenant("/v1/destinations" + rest, tenant_);
+  }
+
+ private:
+  Text tenant_;
+  std::shared_ptr<bool> is_provider_ = std::make_shared<bool>();
+};
+
+Result<int> list(OperatorClient& client, const DestinationOwner& owner) {
+  const auto list = client.ask<pb::DestinationList>("GET", owner.path());
   if (!list) return list.error();
   std::vector<std::vector<std::string>> rows{{"NAME", "URL", "SEVERITY", "LAST DELIVERY", "STATE"}};
   for (const pb::DestinationList::Entry& entry : list->destinations()) {
@@ -21,9 +40,10 @@ Result<int> list(OperatorClient& client, const Text& tenant) {
   return 0;
 }
 
-Result<int> add(OperatorClient& client, const Text& tenant, pb::NewDestination body, const std::string& ca) {
+Result<int> add(OperatorClient& client, const DestinationOwner& owner, pb::NewDestination body,
+                const std::string& ca) {
   if (Status read = read_text_file(ca, *body.mutable_ca()); !read) return read.error();
-  const auto answer = client.ask<pb::ChangeAnswer>("POST", for_tenant("/v1/destinations", tenant), &body);
+  const auto answer = client.ask<pb::ChangeAnswer>("POST", owner.path(), &body);
   if (!answer) return answer.error();
   client.print(*answer, answer->has_secret() ? answer->secret() + "\n"
                                              : fmt::format("added destination '{}'\n", body.name()));
@@ -63,23 +83,22 @@ void add_push_commands(CLI::App& app) {
       add_text(adding, "--severity", "The least to send: minor, info (the default), warning or critical");
   const Text ca =
       add_text(adding, "--receiver-ca", "A PEM file of the receiver's authority, unless it is public");
-  on_operator_run(adding, [=, tenant = add_tenant_option(adding)](OperatorClient& client) {
+  on_operator_run(adding, [=, owner = DestinationOwner(adding)](OperatorClient& client) {
     pb::NewDestination body;
     body.set_name(*name);
     body.set_url(*url);
     body.set_severity(*severity);
-    return add(client, tenant, std::move(body), *ca);
+    return add(client, owner, std::move(body), *ca);
   });
 
   CLI::App& listing = *push.add_subcommand("list", "List the destinations, and why any is failing");
-  on_operator_run(listing, [tenant = add_tenant_option(listing)](OperatorClient& client) {
-    return list(client, tenant);
-  });
+  on_operator_run(
+      listing, [owner = DestinationOwner(listing)](OperatorClient& client) { return list(client, owner); });
 
   CLI::App& removing = *push.add_subcommand("remove", "Remove a destination");
   const Text removed = add_text(removing, "NAME", "The destination's name");
-  on_operator_run(removing, [=, tenant = add_tenant_option(removing)](OperatorClient& client) {
-    return client.change("DELETE", for_tenant("/v1/destinations/" + http::escape(*removed), tenant),
+  on_operator_run(removing, [=, owner = DestinationOwner(removing)](OperatorClient& client) {
+    return client.change("DELETE", owner.path("/" + http::escape(*removed)),
                          fmt::format("removed destination '{}'", *removed));
   });
 

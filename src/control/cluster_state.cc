@@ -392,6 +392,10 @@ void ClusterState::erase_changes(ChainId chain, uint64_t through) {
 }
 
 void leave_out_of_backup(std::string_view key, std::string& value) {
+  if (pb::ClusterSettings settings; key == key_of(kSettings) && settings.ParseFromString(value)) {
+    settings.clear_push();
+    value = settings.SerializeAsString();
+  }
   pb::TenantRecord tenant;
   if (!key.starts_with(kTenant) || !tenant.ParseFromString(value)) return;
   tenant.clear_sign_in();

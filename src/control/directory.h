@@ -54,6 +54,10 @@ class Directory {
     return tenant.empty() ? settings_.keys() : tenants_.at(tenant).keys();
   }
 
+  const pb::TenantPush& push_of(const std::string& tenant) const {  // Likewise.
+    return tenant.empty() ? settings_.push() : tenants_.at(tenant).push();
+  }
+
   const pb::ChainRecord* find_chain(ChainId id) const;
 
   // For a tap: the verifier that may read its logs of this chain, which it may have left. Null if it knows of

@@ -175,6 +175,7 @@ pb::SyncUpdate news_for(const ClusterState& state, const pb::NodeSpec& node, uin
   if (node.role() == pb::NodeSpec::LEDGER) {
     if (update.settings().retention_held()) update.mutable_settings()->set_retention(0);
     if (update.settings().history_held()) update.mutable_settings()->set_history(0);
+    if (update.has_settings()) update.mutable_settings()->clear_push();
   }
   *update.mutable_mark() = mark_of(state);
   return update;

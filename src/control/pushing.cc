@@ -27,31 +27,43 @@ bool follows(const pb::PushReport::Entry& entry, const pb::PushProgress& saved) 
   return entry.progress().serial() >= saved.serial();
 }
 
+// Saves the push settings of a tenant, or with no name the provider's, if `change` succeeds.
+Status edit_push(ClusterState& state, const std::string& tenant,
+                 const std::function<Status(pb::TenantPush&)>& change) {
+  const auto edit_in = [&](auto record) {
+    Status changed = change(*record.mutable_push());
+    if (changed) state.put(std::move(record));
+    return changed;
+  };
+  if (tenant.empty()) return edit_in(state.settings());
+  auto record = find_tenant(state, tenant);
+  return record ? edit_in(std::move(*record)) : record.error();
+}
+
 }  // namespace
 
 Status change_push(Edit edit, const pb::PushChange& change) {
-  auto tenant = find_tenant(edit.state, change.tenant());
-  if (!tenant) return tenant.error();
-  pb::TenantPush& push = *tenant->mutable_push();
-  Status changed;
-  if (change.has_allow()) *push.mutable_allowed() = change.allow().allowed();
-  if (change.has_add()) changed = add_destination(change.add(), push);
-  if (change.has_remove()) changed = remove_destination(change.remove(), push);
-  if (!changed) return changed;
-  edit.state.put(std::move(*tenant));
-  if (!change.has_add()) edit.result.mutable_audience()->set_gateways(true);
-  return {};
+  if (change.tenant().empty() && (change.has_allow() || !edit.is_under(kEditionOfProvidersPush)))
+    return fail(Code::kNotFound, "there is no tenant ''");
+  Status changed = edit_push(edit.state, change.tenant(), [&](pb::TenantPush& push) {
+    if (change.has_allow()) *push.mutable_allowed() = change.allow().allowed();
+    if (change.has_add()) return add_destination(change.add(), push);
+    return change.has_remove() ? remove_destination(change.remove(), push) : Status();
+  });
+  if (changed && !change.has_add()) edit.result.mutable_audience()->set_gateways(true);
+  return changed;
 }
 
 Status note_pushed(ClusterState& state, const pb::PushReport& report) {
   for (const pb::PushReport::Entry& entry : report.entries()) {
-    auto tenant = find_tenant(state, entry.tenant());
-    if (!tenant) continue;
-    auto& destinations = *tenant->mutable_push()->mutable_destinations();
-    const auto found = std::ranges::find(destinations, entry.destination(), &pb::Destination::id);
-    if (found == destinations.end() || !follows(entry, found->progress())) continue;
-    *found->mutable_progress() = entry.progress();
-    state.put(std::move(*tenant));
+    std::ignore = edit_push(state, entry.tenant(), [&](pb::TenantPush& push) -> Status {
+      auto& destinations = *push.mutable_destinations();
+      const auto found = std::ranges::find(destinations, entry.destination(), &pb::Destination::id);
+      if (found == destinations.end() || !follows(entry, found->progress()))
+        return fail(Code::kConflict, "the report is out of date");
+      *found->mutable_progress() = entry.progress();
+      return {};
+    });
   }
   return {};
 }

@@ -6,7 +6,8 @@
 // Group 0's part in pushing incidents. It stores what gateways have checked, and says which of them can push.
 namespace cw::control {
 
-inline constexpr int kMaxDestinations = 4;  // For each tenant.
+inline constexpr int kMaxDestinations = 4;  // For each tenant, and for the provider.
+inline constexpr uint32_t kEditionOfProvidersPush = 5;
 
 Status change_push(Edit edit, const pb::PushChange& change);
 

@@ -24,6 +24,12 @@ uint64_t place_in(const pb::PushOffer& offer, uint64_t destination) {
 
 }  // namespace
 
+std::vector<std::string> allowed_for(const control::Directory& directory, const std::string& tenant) {
+  if (tenant.empty()) return {"*", "0.0.0.0/0", "::/0"};
+  const auto& allowed = directory.push_of(tenant).allowed();
+  return {allowed.begin(), allowed.end()};
+}
+
 Pusher::Pusher(Runtime& runtime, const control::Agent& agent, ReadNews read, Deliver deliver)
     : read_(std::move(read)),
       world_{runtime, std::bind_front(&Pusher::read, this), std::move(deliver),
@@ -106,33 +112,35 @@ void Pusher::take_share() {
   auto former = std::exchange(leases_, {});
   auto setbacks = std::exchange(setbacks_, {});
   any_destination_ = false;
-  for (const auto& [name, tenant] : agent_.directory().tenants()) {
-    for (const pb::Destination& destination : tenant.push().destinations()) {
+  const auto take_share_of = [&](const std::string& tenant) {
+    for (const pb::Destination& destination : agent_.directory().push_of(tenant).destinations()) {
       any_destination_ = true;
       setbacks_.insert(setbacks.extract(destination.id()));
-      if (!is_own(name, destination.id())) continue;
+      if (!is_own(tenant, destination.id())) continue;
       leases_.insert(former.extract(destination.id()));
       const Lease fresh{world_.runtime.now() + kHandover};
       serve(leases_.try_emplace(destination.id(), fresh).first->second, tenant, destination);
     }
-  }
+  };
+  take_share_of("");
+  for (const auto& [name, tenant] : agent_.directory().tenants()) take_share_of(name);
   for (const auto& [id, ended] : former) {
     if (ended.subscription != nullptr && ended.subscription->is_stuck()) ended.subscription->owe_report();
     collect_progress(ended);
   }
 }
 
-void Pusher::serve(Lease& lease, const pb::TenantRecord& tenant, const pb::Destination& destination) {
+void Pusher::serve(Lease& lease, const std::string& tenant, const pb::Destination& destination) {
   if (lease.subscription == nullptr &&
       (agent_.synced_at() < lease.begins_at || unsaved_.contains(destination.id()))) {
     shared_by_ = {};
     return;
   }
   if (lease.subscription == nullptr || !lease.subscription->follows(destination.progress())) {
-    lease.subscription = std::make_shared<Subscription>(world_, tenant.name(), destination);
+    lease.subscription = std::make_shared<Subscription>(world_, tenant, destination);
     lease.subscription->start();
   }
-  lease.subscription->allow(tenant.push());
+  lease.subscription->allow(allowed_for(agent_.directory(), tenant));
 }
 
 void Pusher::collect_progress(const Lease& lease) {

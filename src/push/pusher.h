@@ -8,6 +8,10 @@
 
 namespace cw::push {
 
+// The entries of a tenant's Allowance. The provider, whose name is empty throughout, is the one who allows,
+// and so may name any receiver.
+std::vector<std::string> allowed_for(const control::Directory& directory, const std::string& tenant);
+
 // A gateway's share of the pushing. Each gateway keeps telling group 0's leader that it can push, and whose
 // incidents it cannot read. A destination falls to one of those that can read it, and is served only while
 // the leader keeps saying so. One that fails to deliver goes behind the others. It must last until the
@@ -36,7 +40,7 @@ class Pusher {
   bool is_own(const std::string& tenant, uint64_t destination) const;
   void give_way();
   void take_share();
-  void serve(Lease& lease, const pb::TenantRecord& tenant, const pb::Destination& destination);
+  void serve(Lease& lease, const std::string& tenant, const pb::Destination& destination);
   void collect_progress(const Lease& lease);
   void save_progress();
 

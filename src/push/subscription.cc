@@ -50,9 +50,9 @@ Subscription::Subscription(const World& world, std::string tenant, pb::Destinati
   progress.set_author(world_.runtime.random());
 }
 
-void Subscription::allow(const pb::TenantPush& push) {
-  if (std::ranges::equal(allowed_, push.allowed())) return;
-  allowed_.assign(push.allowed().begin(), push.allowed().end());
+void Subscription::allow(std::vector<std::string> allowed) {
+  if (allowed == allowed_) return;
+  allowed_ = std::move(allowed);
   delivery_.request_stop();
 }
 

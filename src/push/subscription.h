@@ -11,7 +11,8 @@ namespace cw::push {
 // A member of an incident in News that is not sent on: the time of an acknowledgement that it has outgrown.
 inline constexpr const char* kLapsed = "lapsed";
 
-// A tenant's incidents after a cursor, as the API gives them.
+// A tenant's incidents after a cursor, as the API gives them. With no name, everyone's, as the operator has
+// them.
 struct News {
   std::vector<Json> incidents;
   std::string cursor;
@@ -45,7 +46,7 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   ~Subscription() { delivery_.request_stop(); }
 
   void start() { poll_after(0); }
-  void allow(const pb::TenantPush& push);  // A change ends the delivery that is under way.
+  void allow(std::vector<std::string> allowed);  // A change ends the delivery that is under way.
 
   // Its progress, if that has news since the last call.
   std::optional<pb::PushReport::Entry> report();

@@ -130,9 +130,10 @@ class OpenApi(unittest.TestCase):
             self.call("put", OPERATOR + "/tenants/{tenant}/push", {"allowed": ["127.0.0.1"]}, tenant=tenant["name"])
         with socket.create_server(("127.0.0.1", 0)) as receiver:
             url = f"https://127.0.0.1:{receiver.getsockname()[1]}/"
-            self.call("post", "/v1/destinations", {"name": "pager", "url": url, "severity": "critical"})
-            self.call("get", "/v1/destinations")
-            self.call("delete", "/v1/destinations/{name}", name="pager")
+            for path in "/v1/destinations", OPERATOR + "/destinations":
+                self.call("post", path, {"name": "pager", "url": url, "severity": "critical"})
+                self.call("get", path)
+                self.call("delete", path + "/{name}", name="pager")
         self.call("post", "/v1/keys", {"name": "pager", "scope": "respond", "expires": "1h"})
         self.assertTrue(self.call("get", "/v1/keys")["keys"])
         self.call("delete", "/v1/keys/{name}", name="pager")

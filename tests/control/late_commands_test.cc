@@ -175,6 +175,8 @@ TEST_F(TwoGateways, H1107_ABackupHasNoSecretOfSigningInOrOfAWebhook) {
   command.mutable_push()->set_tenant("acme");
   command.mutable_push()->mutable_add()->set_secret("the webhook's secret");
   fleet_.must(command);
+  command.mutable_push()->clear_tenant();  // The provider's.
+  fleet_.must(command);
   raft::pb::Chunk chunk;
   ASSERT_TRUE(node::from_json(send({"GET", "backup/0/1/0"}).body, chunk) && chunk.last());
   const std::string rows = chunk.SerializeAsString();

@@ -58,6 +58,15 @@ def body(cluster):
     assert cluster.cli(other, "push", "list", "--tenant", "acme")[0] != 0
     assert secret not in cluster.cli(acme, "push", "list", "--json")[1]
 
+    # The provider's own.
+    noc, noc_syslog = Webhook(certificate), Rsyslog(make_certificate(cluster.path("provider")), 6515)
+    cluster.others.append(noc_syslog.start())
+    for words in ["add", "spy", hook.url], ["list"], ["remove", "noc"]:
+        assert "operator's token" in cluster.cli(acme, "push", *words, "--all-tenants")[2]
+    noc_secret = cluster.run("push", "add", "noc", noc.url, "--all-tenants", "--receiver-ca", certificate + ".crt")
+    cluster.run("push", "add", "logs", noc_syslog.url, "--all-tenants", "--receiver-ca", cluster.path("provider.crt"))
+    assert "noc" in cluster.run("push", "list", "--all-tenants") and "noc" not in errors(acme)
+
     serials, harmed, delays = itertools.count(), [], []
 
     def harm():
@@ -106,6 +115,32 @@ def body(cluster):
     assert {each["id"] for each in plain.incidents(plain_secret)} == listed
     assert {each["tenant"] for each in hook.incidents(secret) + syslog.incidents()} == {"acme"}
     assert "mismatch" in errors(other)["misnamed"] and "certificate" in errors(other)["unknown"], errors(other)
+
+    listed |= {each["id"] for each in get(other, "/v1/incidents?type=tampering")["incidents"]}
+    for read in (lambda: noc.incidents(noc_secret.strip()), noc_syslog.incidents):
+        wait_for(lambda: listed <= {each["id"] for each in read()}, 40, "both tenants' incidents at the provider")
+        deeds = [each for each in read() if each["type"] == "tampering"]
+        assert all(each["tenant"] == ("other" if each["chain"] == "theirs" else "acme") for each in deeds), deeds
+        assert all(tap["node"] and tap["server"] for each in deeds for tap in each["taps"]) and deeds[0]["taps"], deeds
+    assert not any("taps" in each for each in hook.incidents(secret))
+
+    # A tenant's acknowledgement is only a note to the provider.
+    cluster.run("push", "remove", "logs", "--all-tenants")
+    noc.status = 503
+    harm()
+    all_arrive()
+    last = next(each["id"] for each in plain.incidents(plain_secret) if each["chain"] == harmed[-1])
+    assert cluster.cli(acme, "acknowledge", last, "seen")[0] == 0
+    tried = noc.refused
+    wait_for(lambda: noc.refused > tried + 1, 40, "a try that began after the note")
+    noc.status = 200
+
+    def with_note():
+        return [each for each in noc.incidents(noc_secret.strip()) if each["id"] == last and "other_notes" in each]
+
+    wait_for(with_note, 40, "the noted incident")
+    noted = with_note()[0]
+    assert "acknowledged" not in noted and noted["other_notes"][0]["note"] == "seen", noted
 
     # A name alone opens no address of the provider's own network.
     assert cluster.cli(acme, "push", "remove", "plain")[0] == 0

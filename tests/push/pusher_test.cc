@@ -49,9 +49,9 @@ class Pushers : public testing::Test {
     fleet.world().run_for(wait);
   }
 
-  void read(int number, const std::string& /*tenant*/, const std::optional<std::string>& cursor,
+  void read(int number, const std::string& tenant, const std::optional<std::string>& cursor,
             const std::function<void(Result<News>)>& done) {
-    if (cut_off.contains(number))
+    if (cut_off.contains(number) || (tenant.empty() && is_a_group_down))
       return gateway(number).after(1500 * kMillisecond, [=] { done(fail(Code::kUnavailable, "no answer")); });
     const ptrdiff_t begin = cursor ? std::stol("0" + *cursor) : std::ssize(feed);
     const News news{{feed.begin() + begin, feed.end()}, std::to_string(feed.size())};
@@ -59,6 +59,10 @@ class Pushers : public testing::Test {
   }
 
   void deliver(int number, const Batch& batch, const std::function<void(Receipt)>& done) {
+    if (batch.receiver.address.host == "10.0.0.1") {
+      for (const Json& incident : batch.incidents) providers.push_back(incident["id"]);
+      return gateway(number).after(kMillisecond, [done, all = batch.incidents.size()] { done({all}); });
+    }
     moves += static_cast<int>(std::exchange(owner, number) != number);
     if (unreaching.contains(number))
       return gateway(number).after(kMillisecond, [done] { done({0, "no route"}); });
@@ -70,6 +74,8 @@ class Pushers : public testing::Test {
   std::set<int> cut_off;     // From the verdicts.
   std::set<int> unreaching;  // The receiver.
   std::vector<std::string> received;
+  std::vector<std::string> providers;  // What its own receiver got.
+  bool is_a_group_down = false;        // One that has no chain of the tenant.
   int moves = 0;
   int owner = 0;
   fleet::Started fleet{{}, 0};
@@ -126,6 +132,26 @@ TEST_F(Pushers, H707_OneThatReturnsFromAPauseRepeatsNothing) {
   first.resume();
   raise("c", 10 * kSecond);
   EXPECT_THAT(received, ElementsAre("a", "b", "c"));
+}
+
+TEST_F(Pushers, TheProvidersNeedsNoAllowanceChangesGatewaysAndHoldsUpNoTenant) {
+  pb::ControlCommand command;
+  command.mutable_push()->mutable_add()->set_url("https://10.0.0.1/");
+  command.mutable_push()->mutable_add()->set_id(7);
+  fleet.must(command);
+  raise("b", 5 * kSecond);
+  EXPECT_THAT(providers, ElementsAre("a", "b"));
+  EXPECT_EQ(fleet.state()->settings().push().destinations(0).progress().cursor(), "2");
+
+  is_a_group_down = true;
+  raise("c", 2 * kSecond);
+  EXPECT_THAT(received, ElementsAre("a", "b", "c"));
+  is_a_group_down = false;
+  for (const int number : {1, 2}) {
+    cut_off = {number};
+    raise(std::to_string(number), 10 * kSecond);
+  }
+  EXPECT_THAT(providers, ElementsAre("a", "b", "c", "1", "2"));
 }
 
 TEST_F(Pushers, ALateReportUndoesNoLaterOne) {

@@ -30,6 +30,8 @@ class Webhook(http.server.ThreadingHTTPServer):
                 status = self.status
                 if status == 200:
                     self.requests.append((handler.headers, body))
+                else:
+                    self.refused += 1
                 handler.send_response(status)
                 if dribbles and len(self.requests) == 1:
                     handler.send_header("transfer-encoding", "chunked")
@@ -48,7 +50,7 @@ class Webhook(http.server.ThreadingHTTPServer):
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         context.load_cert_chain(certificate + ".crt", certificate + ".key")
         self.socket = context.wrap_socket(self.socket, server_side=True)
-        self.requests, self.status, self.delay = [], 200, 0
+        self.requests, self.status, self.delay, self.refused = [], 200, 0, 0
         self.url = f"https://127.0.0.1:{self.server_address[1]}/in?k=1"
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -66,9 +68,8 @@ class Webhook(http.server.ThreadingHTTPServer):
 
 
 class Rsyslog:
-    url = "syslog+tls://localhost"
-
-    def __init__(self, certificate):
+    def __init__(self, certificate, port=None):
+        self.url = "syslog+tls://localhost" + (f":{port}" if port else "")
         self.path = certificate + ".rsyslog"
         open(self.path + ".log", "w").close()
         with open(self.path + ".conf", "w") as settings:
@@ -77,7 +78,7 @@ class Rsyslog:
                            DefaultNetstreamDriverCertFile="{certificate}.crt"
                            DefaultNetstreamDriverKeyFile="{certificate}.key")
                 module(load="imtcp" StreamDriver.Name="ossl" StreamDriver.Mode="1" StreamDriver.AuthMode="anon")
-                input(type="imtcp" port="6514" address="127.0.0.1")
+                input(type="imtcp" port="{port or 6514}" address="127.0.0.1")
                 template(name="parts" type="string" string="%syslogseverity-text% %msgid% %msg%\\n")
                 if $app-name == "chainwitness" or $msg contains "] start" then
                     action(type="omfile" file="{self.path}.log" template="parts")

@@ -17,9 +17,7 @@ class Subscriptions : public testing::Test {
     pb::Destination full = destination;
     full.set_url("https://a.example/");
     subscription = std::make_shared<Subscription>(parts, "acme", full);
-    pb::TenantPush push;
-    push.add_allowed("*");
-    subscription->allow(push);
+    subscription->allow({"*"});
     subscription->start();
   }
 

@@ -44,6 +44,12 @@ TenantApi::TenantApi(Runtime& runtime, const control::Directory& directory, std:
       incidents_(ledger_),
       incident_followers_(ledger_, incidents_) {}
 
+bool TenantApi::Call::admits_operator() const {
+  if (!principal.is_operator)
+    responder->respond(http::error_response(403, "this needs the operator's token, not a tenant's"));
+  return principal.is_operator;
+}
+
 void TenantApi::add_route(http::Router& router, const char* method, std::string_view pattern,
                           Endpoint endpoint, control::Scope needed) {
   const Endpoint scoped = [endpoint = std::move(endpoint), needed](TenantApi& api, Call& call) {

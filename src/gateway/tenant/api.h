@@ -45,6 +45,7 @@ class TenantApi {
 
     tenant::Share share(bool streams = false) const { return {principal.tenant, streams}; }
     std::string token() const { return std::string(request.bearer_token()); }
+    bool admits_operator() const;  // If the caller is a tenant, it has been answered.
   };
 
   // Each either fails, or sees to the response.

@@ -126,10 +126,7 @@ class Check : public std::enable_shared_from_this<Check> {
 }  // namespace
 
 Status TenantApi::check_chain(Call& call) {
-  if (!call.principal.is_operator) {
-    call.responder->respond(http::error_response(403, "this needs the operator's token, not a tenant's"));
-    return {};
-  }
+  if (!call.admits_operator()) return {};
   const auto chain = placed_chain(call);
   if (!chain) return chain.error();
   const Nanos length = call.params.get("for", parse_duration).value_or(kUsualLength);

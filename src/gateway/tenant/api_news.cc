@@ -5,6 +5,17 @@ namespace cw::node {
 
 using namespace tenant;
 
+namespace {
+
+// Makes the tenant's acknowledgement a mere note, so that no tenant can quiet the provider's destinations.
+void heed_only_provider(pb::Incident& incident) {
+  if (incident.has_acknowledgement())
+    incident.mutable_earlier_notes()->AddAllocated(incident.release_acknowledgement());
+  incident.set_allocated_acknowledgement(incident.release_provider_acknowledgement());
+}
+
+}  // namespace
+
 void TenantApi::read_news(const std::string& tenant, const std::optional<std::string>& cursor,
                           const std::function<void(Result<push::News>)>& done) {
   constexpr uint32_t kPage = 100;
@@ -22,7 +33,7 @@ void TenantApi::read_news(const std::string& tenant, const std::optional<std::st
     query.cursor = *parsed;
   }
   const Share share{tenant, true};
-  incidents_.read(share, query, [this, share, key, done, begins = !cursor](const Result<FeedPage>& page) {
+  incidents_.read(share, query, [this, share, key, done, begins = !cursor](Result<FeedPage> page) {
     if (!page) return done(page.error());
     if (begins && !page->silent.empty())
       return done(fail(Code::kUnavailable, "the ledger does not answer; try again"));
@@ -30,13 +41,13 @@ void TenantApi::read_news(const std::string& tenant, const std::optional<std::st
                     .more = page->more,
                     .expired = page->expired,
                     .partial = !page->silent.empty()};
-    for (const FeedItem& item : page->items) {
-      news.incidents.push_back(incidents_.json_of(item, share));
-      news.incidents.back()["tenant"] = share.tenant;
-      const auto* incident = std::get_if<pb::Incident>(&item.what);
-      if (incident != nullptr && incident->has_acknowledgement() &&
-          !news.incidents.back().contains("acknowledged"))
-        news.incidents.back()[push::kLapsed] = format_time(incident->acknowledgement().time());
+    for (FeedItem& item : page->items) {
+      auto* incident = std::get_if<pb::Incident>(&item.what);
+      if (incident != nullptr && share.is_operator()) heed_only_provider(*incident);
+      Json& json = news.incidents.emplace_back(incidents_.json_of(item, share));
+      if (!share.is_operator()) json["tenant"] = share.tenant;
+      if (incident != nullptr && incident->has_acknowledgement() && !json.contains("acknowledged"))
+        json[push::kLapsed] = format_time(incident->acknowledgement().time());
     }
     done(std::move(news));
   });

@@ -32,6 +32,7 @@ Json taps_json(const pb::Chain& settings, const pb::Incident& incident) {
       const std::string instance = tap->name().empty() ? stop : fmt::format("{}[{}]", stop, tap->name());
       if (!stops.contains(stop) && !stops.contains(instance)) continue;
       Json& json = taps.emplace_back(Json{{"at", instance}, {"node", tap->node()}});
+      if (const auto address = parse_host_port(tap->rpc_address())) json["server"] = address->host;
       for (const std::string& point : tap->points()) json["points"].push_back(point);
       for (const std::string& point : tap->return_points()) json["return_points"].push_back(point);
     }

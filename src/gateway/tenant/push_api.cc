@@ -6,6 +6,7 @@
 #include "gateway/operator/proto_json.h"
 #include "ledger/severity.h"
 #include "push/courier.h"
+#include "push/pusher.h"
 
 namespace cw::node {
 namespace {
@@ -14,16 +15,10 @@ using Call = TenantApi::Call;
 
 constexpr size_t kMaxAuthorityBytes = 8 << 10;
 
-Result<pb::TenantPush> push_of(const control::Directory& directory, const Call& call) {
-  if (Status valid = call.params.status(); !valid) return valid.error();
-  if (call.tenant.empty()) return fail(Code::kInvalid, "name the tenant");
-  return directory.tenants().at(call.tenant).push();
-}
-
-pb::DestinationList list_of(const pb::TenantPush& push) {
+pb::DestinationList list_of(const control::Directory& directory, const std::string& tenant) {
   pb::DestinationList list;
-  *list.mutable_allowed() = push.allowed();
-  for (const pb::Destination& destination : push.destinations()) {
+  for (const std::string& entry : push::allowed_for(directory, tenant)) list.add_allowed(entry);
+  for (const pb::Destination& destination : directory.push_of(tenant).destinations()) {
     pb::DestinationList::Entry& entry = *list.add_destinations();
     entry.set_name(destination.name());
     entry.set_url(destination.url());
@@ -35,7 +30,7 @@ pb::DestinationList list_of(const pb::TenantPush& push) {
   return list;
 }
 
-Result<pb::Destination> make_destination(const std::string& body, const pb::TenantPush& push) {
+Result<pb::Destination> make_destination(const std::string& body, const std::vector<std::string>& allowed) {
   pb::NewDestination asked;
   if (Status parsed = from_json(body, asked); !parsed) return parsed.error();
   if (asked.severity().empty()) asked.set_severity("info");
@@ -44,7 +39,7 @@ Result<pb::Destination> make_destination(const std::string& body, const pb::Tena
   if (!severity) return severity.error();
   const auto receiver = push::Receiver::parse(asked.url());
   if (!receiver) return receiver.error();
-  const auto allowance = push::Allowance::parse({push.allowed().begin(), push.allowed().end()});
+  const auto allowance = push::Allowance::parse(allowed);
   if (!allowance || !allowance->admits(receiver->address)) {
     return fail(Code::kInvalid, "the operator does not allow pushing to {}; see `chainwitness push allow`",
                 format_host_port(receiver->address));
@@ -69,16 +64,28 @@ Result<pb::Destination> make_destination(const std::string& body, const pb::Tena
 
 void add_push_routes(http::Router& router, const control::Directory& directory, TenantApi& reads,
                      OperatorApi& changes) {
-  reads.add_route(router, "GET", "/v1/destinations", [&](TenantApi&, Call& call) -> Status {
-    if (const auto push = push_of(directory, call); !push) return push.error();
+  // The provider's have a path of their own, or a forgotten `tenant` would send one tenant everyone's.
+  const auto add = [&](const char* method, const std::string& rest, const TenantApi::Endpoint& endpoint) {
+    reads.add_route(router, method, "/v1/destinations" + rest, [=](TenantApi& api, Call& call) -> Status {
+      if (Status valid = call.params.status(); !valid) return valid;
+      return call.tenant.empty() ? fail(Code::kInvalid, "name the tenant") : endpoint(api, call);
+    });
+    reads.add_route(
+        router, method, "/v1/operator/destinations" + rest, [=](TenantApi& api, Call& call) -> Status {
+          if (!call.admits_operator()) return {};
+          if (Status valid = call.params.status(); !valid) return valid;
+          return call.tenant.empty() ? endpoint(api, call)
+                                     : fail(Code::kInvalid, "these are for all tenants; name none");
+        });
+  };
+  add("GET", "", [&](TenantApi&, Call& call) -> Status {
     changes.when_current(call.token(), call.responder, [&, name = call.tenant, responder = call.responder] {
-      tenant::respond(*responder, tenant::Json::parse(to_json(list_of(directory.tenants().at(name).push()))));
+      tenant::respond(*responder, tenant::Json::parse(to_json(list_of(directory, name))));
     });
     return {};
   });
-  reads.add_route(router, "POST", "/v1/destinations", [&](TenantApi&, Call& call) -> Status {
-    const auto push = push_of(directory, call);
-    const auto destination = push ? make_destination(call.request.body, *push) : push.error();
+  add("POST", "", [&](TenantApi&, Call& call) -> Status {
+    const auto destination = make_destination(call.request.body, push::allowed_for(directory, call.tenant));
     if (!destination) return destination.error();
     OperatorApi::Change change;
     change.command.mutable_push()->set_tenant(call.tenant);
@@ -93,8 +100,7 @@ void add_push_routes(http::Router& router, const control::Directory& directory, 
         });
     return {};
   });
-  reads.add_route(router, "DELETE", "/v1/destinations/{name}", [&](TenantApi&, Call& call) -> Status {
-    if (const auto push = push_of(directory, call); !push) return push.error();
+  add("DELETE", "/{name}", [&](TenantApi&, Call& call) -> Status {
     const std::string& name = call.request.params.at("name");
     if (!is_utf8(name)) return fail(Code::kInvalid, "the name is not valid UTF-8");
     OperatorApi::Change change;

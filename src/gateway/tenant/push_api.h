@@ -5,7 +5,8 @@
 
 namespace cw::node {
 
-// The endpoints under /v1/destinations, with which a tenant says where its incidents are pushed.
+// The endpoints under /v1/destinations, with which a tenant says where its incidents are pushed, and those
+// under /v1/operator/destinations, with which the provider says where everyone's are.
 void add_push_routes(http::Router& router, const control::Directory& directory, TenantApi& reads,
                      OperatorApi& changes);
 
