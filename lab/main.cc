@@ -10,6 +10,7 @@
 #include "lab/bench/reads_bench.h"
 #include "lab/bench/replica_bench.h"
 #include "lab/bench/transport_bench.h"
+#include "lab/cloud/bench_cloud.h"
 #include "lab/cluster_sim/command.h"
 #include "lab/commands/capture_command.h"
 #include "lab/commands/live_commands.h"
@@ -47,6 +48,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   cw::lab::add_bench_taps(bench);
   cw::fleet::add_bench_control(bench);
   cw::crowd::add_bench_crowd(bench);
+  cw::cloud::add_bench_cloud(bench);
   cw::cluster_sim::add_simulate(app);
   return cw::cli::run(app, argc, argv);
 }

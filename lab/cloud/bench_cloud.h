@@ -1,0 +1,10 @@
+#pragma once
+
+#include "cli/commands.h"
+
+namespace cw::cloud {
+
+// `bench cloud`: docs/internals/lab.md.
+void add_bench_cloud(CLI::App& bench);
+
+}  // namespace cw::cloud

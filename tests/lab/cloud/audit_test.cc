@@ -1,0 +1,126 @@
+#include "lab/cloud/audit.h"
+
+#include <gmock/gmock.h>
+
+#include "lab/traffic/packet_builder.h"
+
+namespace cw::cloud {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// Ten blocks of one connection, each of 100 packets in a second. The sixth has a drop, which is told.
+class CloudAudit : public testing::Test {
+ protected:
+  CloudAudit() {
+    for (Nanos i = 0; i < 1000; ++i) truth.sent.push_back(i * 10 * kMillisecond);
+    for (uint64_t block = 0; block < 10; ++block) {
+      const Nanos first = static_cast<Nanos>(block) * kSecond;
+      list.push_back({.read = first + 2 * kSecond,
+                      .verdict = {.log = 1,
+                                  .flow = kFirstOwnFlow,
+                                  .block = block,
+                                  .packets = 100,
+                                  .first_time = first,
+                                  .last_time = first + 990 * kMillisecond,
+                                  .outcome = Outcome::kClean},
+                      .sequence = block});
+    }
+    list[0].verdict.connection = ends;
+    truth.harms = {{Harm::Cause::kDeed, Kind::kDrop, Place::kLastLink, ends, 5500 * kMillisecond}};
+    harmed().outcome = Outcome::kTampered;
+    harmed().findings = {{.kind = Kind::kDrop, .packets = 1, .where = "fw>exit[a]", .connection = ends}};
+    incidents = {{"a drop", harmed().first_time, harmed().last_time, harmed().findings}};
+  }
+
+  Verdict& harmed() { return list[5].verdict; }
+  Audit result() const { return audit(truth, list, incidents); }
+
+  void retell(Outcome outcome, bool intact = false) {
+    harmed().outcome = outcome;
+    harmed().intact = intact;
+    harmed().findings.clear();
+  }
+
+  const Connection ends = lab::make_connection(17, "10.0.0.1", 20'000, "198.51.100.9", 443);
+  Truth truth;
+  std::vector<lab::Heard> list;
+  std::vector<CriticalIncident> incidents;
+};
+
+TEST_F(CloudAudit, PassesARightList) {
+  const Audit found = result();
+  EXPECT_THAT(found.wrong, IsEmpty());
+  EXPECT_THAT(found.untold, IsEmpty());
+  EXPECT_THAT(found.incidents_without_deed, IsEmpty());
+  EXPECT_EQ(found.deeds, 1);
+  EXPECT_EQ(found.timely, 1000);
+}
+
+TEST_F(CloudAudit, CoversNeitherLateNorIntactBlocks) {
+  list[1].read += kSecond;
+  list[2].verdict.outcome = Outcome::kUnverifiable;
+  list[2].verdict.intact = true;
+  EXPECT_EQ(result().timely, 800);
+  EXPECT_THAT(result().wrong, IsEmpty());
+}
+
+TEST_F(CloudAudit, FindsAFalseCleanOrIntact) {
+  for (const Outcome outcome : {Outcome::kClean, Outcome::kUnverifiable}) {
+    retell(outcome, true);
+    EXPECT_THAT(result().wrong, ElementsAre(HasSubstr("it holds"), HasSubstr("nothing tells")));
+    EXPECT_EQ(result().timely, 900);
+  }
+}
+
+TEST_F(CloudAudit, ADeedInAGapIsUntoldButNotWrong) {
+  retell(Outcome::kUnverifiable);
+  EXPECT_THAT(result().wrong, IsEmpty());
+  EXPECT_EQ(result().untold.size(), 1);
+}
+
+TEST_F(CloudAudit, AGapAtAnotherTimeExcusesNothing) {
+  list[0].verdict.connection.reset();
+  retell(Outcome::kClean);
+  list[2].verdict.outcome = Outcome::kUnverifiable;
+  EXPECT_THAT(result().wrong, ElementsAre(HasSubstr("nothing tells")));
+}
+
+TEST_F(CloudAudit, FindsEachSlipOfAFinding) {
+  const Finding right = harmed().findings[0];
+  for (const auto& spoil : std::vector<std::function<void(Finding&)>>{
+           [](Finding& finding) { finding.kind = Kind::kModify; },
+           [](Finding& finding) { finding.where = "fw"; }, [](Finding& finding) { finding.packets = 2; },
+           [](Finding& finding) { ++finding.connection->src_port; }}) {
+    spoil(harmed().findings[0] = right);
+    EXPECT_THAT(result().wrong, testing::Contains(HasSubstr("not done")));
+  }
+}
+
+TEST_F(CloudAudit, TakesAnAlternativeButNoDeedTwice) {
+  harmed().findings[0].where = "fw";
+  harmed().findings[0].others = {{Kind::kDrop, "fw>exit"}};
+  EXPECT_THAT(result().wrong, IsEmpty());
+  list[6].verdict.outcome = Outcome::kTampered;
+  list[6].verdict.findings = harmed().findings;
+  EXPECT_THAT(result().wrong, ElementsAre(HasSubstr("not done")));
+}
+
+TEST_F(CloudAudit, FindsALostAndARepeatedVerdict) {
+  list.erase(list.begin() + 8);
+  EXPECT_THAT(result().wrong, ElementsAre(HasSubstr("out of sequence"), HasSubstr("900 packets of 1000")));
+  list.insert(list.begin() + 8, list[7])->sequence = 8;
+  EXPECT_THAT(result().wrong, ElementsAre(HasSubstr("has two")));
+}
+
+TEST_F(CloudAudit, AStoppedGuestsLossIsNoDeed) {
+  truth.harms[0].cause = Harm::Cause::kLife;
+  EXPECT_THAT(result().wrong, IsEmpty());
+  EXPECT_EQ(result().deeds, 0);
+  EXPECT_THAT(result().incidents_without_deed, ElementsAre(HasSubstr("a drop")));
+}
+
+}  // namespace
+}  // namespace cw::cloud
