@@ -99,7 +99,7 @@ function lately({recent, last_time, freshness}) {
  * @type {(latest: () => Chain, span: Span, stop: AbortSignal) => void} */
 export function summarize(latest, span, stop) {
   const {id, name} = latest();
-  const sets = ['tampering', 'blackout', 'drop', 'coverage_lost', 'congestion,switched', 'all_blocked'].map(
+  const sets = ['tampering', 'blackout', 'drop', 'coverage_lost', 'congestion', 'switched', 'all_blocked'].map(
     (type) => new IncidentSet({chain: name, chain_id: id, type}, span, MOST_OF_A_TYPE, stop, drawSoon),
   );
   const packets = span.to() < Infinity ? lookForPackets(latest(), span, stop) : undefined;
@@ -111,8 +111,8 @@ export function summarize(latest, span, stop) {
   function draw() {
     const chain = latest();
     drawn = sets.every(({loaded}) => loaded);
-    const [tampering, blackouts, drops, unverified, congestion, allBlocked] = sets.map(({incidents}) => incidents);
-    const [fewTampering, fewBlackouts, fewDrops, fewUnverified, fewCongested] = sets.map(({cutShort}) => cutShort);
+    const [tampering, blackouts, drops, unverified, congestion, switched, allBlocked] = sets.map(({incidents}) => incidents);
+    const [fewTampering, fewBlackouts, fewDrops, fewUnverified, fewCongested, fewSwitched] = sets.map(({cutShort}) => cutShort);
     const doubt =
       unverified.find(({contents}) => contents === 'unknown') ??
       unverified.find(isLastingDoubt);
@@ -126,6 +126,8 @@ export function summarize(latest, span, stop) {
       doubt && adviceBox(aboutIncident(doubt), newest(doubt, span)),
       allBlocked.length > 0 && adviceBox(aboutIncident(allBlocked[0]), newest(allBlocked[0], span)),
       harm('drop', congestion, span, fewCongested),
+      harm('drop', switched, span, fewSwitched),
+      harm('inject', switched, span, fewSwitched),
     ].filter(Boolean);
     const carried = packets ? packets.found : grewSince(chain, span.from());
     const reads = packets ? [...sets, packets] : sets;

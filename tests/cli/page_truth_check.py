@@ -85,6 +85,15 @@ class Truth(Scripted):
         self.assertIn("while a guest migrates", words)
         self.assertNotIn("never sent", words)
 
+    def test_N4634_what_a_switch_did_is_in_the_overview_and_the_summary(self):
+        copied = [{"kind": "inject", "packets": 3, "where": "fw>ids", "switched": True}]
+        self.incidents = [incident(1, type="switched", severity="minor", findings=copied)]
+        self.chains[0]["latest"] = {"switched": ago(60)}
+        self.see("#chains a", "Switched")
+        self.visit("chain=web")
+        self.see("#answer", "3 packets injected")
+        self.assertNotIn("No tampering", self.texts("#answer")[0])
+
     def test_every_reason_of_a_live_chain_has_words(self):
         reasons = re.search(r'\[[^][]*"too_few_carriers"[^][]*]', SCHEMA.read_text())[0]
         for reason in sorted(set(json.loads(reasons)) - {"not_captured"}):
