@@ -91,18 +91,24 @@ void note_change(Edit edit, pb::ChainRecord& record, std::string what) {
 
 pb::Permitted permitted_by(const pb::Chain& chain) {
   pb::Permitted permitted;
-  const auto add = [&](std::string_view holder, std::vector<std::string_view> words) {
+  const auto add = [&](std::string_view holder, std::vector<std::string> words, const auto& selectors) {
     std::erase(words, "");
+    for (const std::string& selector : selectors) words.push_back(fmt::format("select '{}'", selector));
     if (!words.empty()) permitted.add_list(fmt::format("{}: {}", holder, fmt::join(words, ", ")));
   };
   for (const pb::Function& function : chain.functions()) {
-    std::vector<std::string_view> words{function.may_drop() ? "may_drop" : "",
-                                        function.may_send() ? "may_send" : ""};
+    std::vector<std::string> words{function.may_drop() ? "may_drop" : "",
+                                   function.may_send() ? "may_send" : ""};
     words.insert(words.end(), function.allow().begin(), function.allow().end());
-    add(function.name(), std::move(words));
+    words.insert(words.end(), {function.routed() ? "routed" : "", function.switched() ? "switched" : "",
+                               function.mirror() ? "mirror" : ""});
+    add(function.name(), std::move(words), function.select());
   }
-  add("the links", {chain.new_dscp() ? "new_dscp" : "", chain.new_fragment_ids() ? "new_fragment_ids" : "",
-                    chain.new_padding() ? "new_padding" : ""});
+  add("the links",
+      {chain.new_dscp() ? "new_dscp" : "", chain.new_fragment_ids() ? "new_fragment_ids" : "",
+       chain.new_padding() ? "new_padding" : "", chain.exit_routed() ? "exit_routed" : "",
+       chain.exit_switched() ? "exit_switched" : ""},
+      chain.select());
   return permitted;
 }
 

@@ -10,8 +10,8 @@ namespace cw::control {
 // Adds the change to the record, which is yet to be put, and to its tenant's trail if it alters a permission.
 void note_change(Edit edit, pb::ChainRecord& record, std::string what);
 
-// What the chain's functions and links may do, such as "firewall: may_drop, nat". Those with no permission
-// are left out.
+// What the chain's functions and links may do, such as "firewall: may_drop, nat". That includes the selectors
+// by which packets may pass a function or the whole chain unchecked. Those with no permission are left out.
 pb::Permitted permitted_by(const pb::Chain& chain);
 
 // It reads a bounded number of rows for each chain.

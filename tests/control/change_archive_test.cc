@@ -93,6 +93,18 @@ TEST_F(ChangeArchive, KnowsThePermissionsBeforeEachChange) {
   EXPECT_TRUE(history[0].of_permissions() && !history[1].of_permissions() && history[2].of_permissions());
 }
 
+TEST(Permitted, N4633_NamesWhatLetsPacketsPassAFunctionOrExcusesALink) {
+  pb::Chain chain;
+  chain.add_select("udp");
+  chain.set_exit_switched(true);
+  pb::Function& function = *chain.add_functions();
+  function.set_name("fw");
+  function.set_routed(true);
+  function.add_select("not udp port 53");
+  EXPECT_THAT(permitted_by(chain).list(),
+              ElementsAre("fw: routed, select 'not udp port 53'", "the links: exit_switched, select 'udp'"));
+}
+
 TEST_F(ChangeArchive, ExpiresByAgeWhateverTheWallClockSays) {
   set_day(1, kDay);
   const uint64_t first = change(1);
