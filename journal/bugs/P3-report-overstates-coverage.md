@@ -11,4 +11,4 @@ Class: WRONG
 
 The tester's script now reads 47.4%, as 94.2% of packets in 49.2% of the time, for a true 44.9%.
 
-**Test.** `LongOutage.P3_*` in `tests/ledger/long_outage_test.cc`, `Hours.P3_*` in `tests/gateway/history_test.cc`, and `Truth.test_*P3_*` in `tests/cli/page_truth_check.py`. The last fail on the former page. The others use new fields, and were not run without the fix.
+**Test.** `LongOutage.P3_*` in `tests/ledger/long_outage_test.cc`, `Hours.P3_*` in `tests/gateway/history_test.cc`, and `Truth.test_*P3_*` in `tests/cli/page_truth_check.py`. The last fail on the former page. A second model saw the others fail with the rule broken.

@@ -9,4 +9,4 @@ Class: WRONG
 
 **Rule.** `recent` ages from the arrival of the verdict that dated the chain (`dated_at`). The report says as of when it speaks, and how to renew it. It does not renew itself, since it is signed and costs its tenant work.
 
-**Test.** `LongOutage.P32_*` in `tests/ledger/long_outage_test.cc`, which we did not run without its fix, and `Truth.test_P32_*` in `tests/cli/page_truth_check.py`, which fails on the former page.
+**Test.** `LongOutage.P32_*` in `tests/ledger/long_outage_test.cc`, of which `ThatIsToldLate…` fails without `dated_at`, and `Truth.test_P32_*` in `tests/cli/page_truth_check.py`, which fails on the former page.

@@ -19,4 +19,4 @@ Stored commands lack `keeps_all`, and replay as before.
 
 **What lost.** Keeping room for five entries. Authors with no note now take one each, so a sixth colleague could not have acknowledged. The room is 20 entries, in the same 5,000 bytes of notes.
 
-**Test.** `Acknowledgements.P33_*` in `tests/gateway/acknowledgement_test.cc`, and `Truth.test_P33_*` in `tests/cli/page_truth_check.py`. The latter fail on the former page. Of the former, three were seen to fail with the gateway's half of the fix left out, and the one for the limit was not run without its fix.
+**Test.** `Acknowledgements.P33_*` in `tests/gateway/acknowledgement_test.cc`, and `Truth.test_P33_*` in `tests/cli/page_truth_check.py`. The latter fail on the former page. Of the former, three were seen to fail with the gateway's half of the fix left out, and the one for the limit with room for one more.

@@ -1,3 +1,5 @@
+#include <random>
+
 #include "tests/ledger/fixture.h"
 
 namespace cw::ledger::test {
@@ -262,6 +264,30 @@ TEST_F(LongWindows, N3241_LoseTheirOldPagesAndAtLastAllTheirRows) {
   }
   expire_at(500 * kDay, 3 * kDay);
   EXPECT_EQ(store().size(), 3);  // The head, the group's row and its calendar.
+}
+
+TEST_F(LongWindows, LoseNothingYoungerThanTheRetentionTimeHoweverItChanges) {
+  std::mt19937 random(1);
+  const auto up_to = [&](uint32_t most) { return static_cast<Nanos>(random() % most + 1) * kSecond; };
+  std::vector<Nanos> saved_at;
+  Nanos now = 0;
+  Nanos due = 0;
+  for (int turn = 0; turn < 400; ++turn) {
+    now += up_to(turn % 3 == 0 ? 9000 : 3);
+    std::vector<Verdict> verdicts;
+    for (uint64_t more = random() % 8; verdicts.size() <= more;)
+      verdicts.push_back(clean(2, saved_at.size() + verdicts.size()));
+    set_time(now, now);
+    turn < 200 ? append_at(now, verdicts) : append(verdicts);
+    saved_at.resize(saved_at.size() + verdicts.size(), now);
+    if (turn % 10 != 9) continue;
+    const Nanos retention = up_to(20'000);
+    due = std::max(due, now - retention);
+    expire_at(now, retention);
+    ASSERT_LE(oldest(), std::ranges::upper_bound(saved_at, due) - saved_at.begin()) << turn;
+    ASSERT_EQ(kept_of_flow(2), saved_at.size() - oldest()) << turn;
+  }
+  EXPECT_GT(oldest(), saved_at.size() / 2);
 }
 
 TEST_F(LongWindows, N3241_KeepVerdictsWhoseArrivalIsUnknown) {
