@@ -94,6 +94,8 @@ class ChainList {
  private:
   Nanos fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& changes, Transaction* transaction);
   void enter_hour(Nanos date, raft::Batch& changes);
+  void count_time_of(const Verdict& verdict, Nanos clock, raft::Batch& changes,
+                     const Transaction* transaction);
   void seal_tail(raft::Batch& changes);
   void put_zones(raft::Batch& changes);
 
@@ -105,8 +107,8 @@ class ChainList {
   PageWriter tail_;
   std::string new_zones_;  // Of the pages that this command has sealed.
   FlowIndexer indexer_;
-  bool opened_hour_ = false;  // Since the head was saved.
-  uint64_t saved_appends_;    // Those that the stored head includes.
+  bool must_save_ = false;  // The head has changed as no step could repeat.
+  uint64_t saved_appends_;  // Those that the stored head includes.
 };
 
 }  // namespace cw::ledger

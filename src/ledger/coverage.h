@@ -11,10 +11,15 @@ void count_coverage(const Verdict& verdict, pb::Coverage& coverage);
 // Nobody counted the packets of its time. While only another tap is blind, the tagger's blocks do.
 bool tells_of_blind_tagger(const Verdict& verdict);
 
-// Counts a verdict's time in the head's totals and its open hour. Time is watched while blocks have packets,
-// and unwatched where a record says that a tagger may have missed some. Idle time is neither, so it cannot
-// dilute an outage.
-void count_time(const Verdict& verdict, pb::ChainHead& head);
+// An open-ended record's dates span any step of its tagger's clock, so the ledger's clock bounds its length.
+// Its chain has been behind for `behind_for`, and was both complete and growing `at_most` ago. Returns
+// whether the dates have changed.
+bool redate_outage(Verdict& record, Nanos behind_for, Nanos at_most);
+
+// Counts a verdict's time in the head's totals and its open hour, and returns how much it adds to the
+// unwatched time. Time is unwatched where a record says that any tagger may have missed packets, and
+// otherwise watched while blocks have some. Idle time is neither, so it cannot dilute an outage.
+Nanos count_time(const Verdict& verdict, pb::ChainHead& head);
 
 void add_coverage(const pb::Coverage& part, pb::Coverage& sum);
 
@@ -40,7 +45,7 @@ inline double watched_share(const pb::Coverage& coverage) {
 }
 
 // The covered share of all packets, taking unwatched time to be as busy as watched time. It is the product of
-// the two shares, but that a packet which was counted in unwatched time is discounted only once.
+// the two shares, but that a packet which was counted in unwatched time is not also taken as missed.
 double overall_share(const pb::Coverage& coverage);
 
 inline double drop_rate(const pb::Coverage& coverage) {

@@ -111,6 +111,79 @@ TEST_F(Hours, P3_AndChainsCountTheTimeThatNobodyWatched) {
   }
 }
 
+// The chain has 30 s of traffic, and then its tagger is down.
+class Outages : public Hours {
+ protected:
+  Outages() {
+    world.run_for(10 * kSecond);
+    began_ = date();
+    save(kWeb, {traffic_until(began_)});
+    world.run_for(kSecond);
+    complete_at[kWeb] = [down_at = verifier().now()](Nanos) { return down_at; };
+  }
+
+  Nanos date() { return gateway(0).wall() / kSecond * kSecond; }
+
+  static Verdict traffic_until(Nanos end) {
+    Verdict block = clean(2, 0);
+    block.first_time = end - 29 * kSecond;
+    block.last_time = end;
+    return block;
+  }
+
+  void end_outage(Nanos first, Nanos last, bool dates_unknown = false) {
+    Verdict record = unverifiable(kPoolFlow, 1, Reason::kTaggerRestarted);
+    record.packets = 0;
+    record.intact = false;
+    record.open_ended = true;
+    record.first_time = first;
+    record.last_time = last;
+    record.dates_unknown = dates_unknown;
+    save(kWeb, {record});
+  }
+
+  double watched(const char* member) { return get("/v1/chains")->body["chains"][0][member]["watched"]; }
+
+  Nanos began_ = 0;
+};
+
+TEST_F(Outages, N4631_CountInEachHourThatTheyLayIn) {
+  read("");
+  for (int i = 0; i < kReplicas; ++i) replica(i).restart();
+  step_ledgers(2 * ledger::kHour);
+  gateway(0).step_wall(2 * ledger::kHour);
+  world.run_for(10 * kSecond);
+  end_outage(began_, date());
+  for (int i = 0; i < kReplicas; ++i) replica(i).restart();
+  world.run_for(10 * kSecond);
+  ASSERT_THAT(read_on(), ElementsAre(1, 0, 1));
+  EXPECT_NEAR(answer_["hours"][0]["total"]["coverage"], 30.0 / 1820, 0.001);
+  EXPECT_EQ(answer_["hours"][1]["total"]["watched"], 0);
+  EXPECT_NEAR(watched("total"), 30.0 / 7240, 0.0001);
+}
+
+TEST_F(Outages, N4632_AreNoLongerForATaggersClockThatWentForward) {
+  world.run_for(30 * kSecond);
+  end_outage(began_, date() + 1000 * ledger::kHour);
+  for (int i = 0; i < kReplicas; ++i) replica(i).restart();
+  world.run_for(10 * kSecond);
+  EXPECT_NEAR(watched("total"), 0.46, 0.03);
+}
+
+TEST_F(Outages, N4632_NorForOneThatWentBackAndStayRecent) {
+  world.run_for(30 * kSecond);
+  end_outage(began_ - ledger::kHour, date(), /*dates_unknown=*/true);
+  EXPECT_NEAR(watched("total"), 0.46, 0.03);
+  save(kWeb, {traffic_until(date() - ledger::kHour + 30 * kSecond)});
+  EXPECT_LT(watched("recent"), 0.9);
+}
+
+TEST_F(Outages, N4632_AreNoShorterForOneThatWentBackUnmeasured) {
+  world.run_for(30 * kSecond);
+  end_outage(date() - ledger::kHour, date() - ledger::kHour, /*dates_unknown=*/true);
+  EXPECT_NEAR(watched("total"), 0.49, 0.02);
+}
+
 TEST_F(Hours, N2022_OfADurationAreFoundWhateverTheWallClocksDid) {
   save(kWeb, {tampered(2, 0)});
   world.run_for(60 * kSecond);
