@@ -95,7 +95,9 @@ void Agent::confirm_ports(pb::SyncUpdate& update) const {
   for (const pb::ChainRecord& record : update.chains()) told.insert(record.chain().id());
   for (const auto& [id, record] : directory_.chains()) {
     const bool stays = !update.has_keep() || std::ranges::count(update.keep().ids(), id) > 0;
-    if (!record.chain().ports_unconfirmed() || told.contains(id) || !stays) continue;
+    if (!record.chain().ports_unconfirmed() || told.contains(id) || !stays ||
+        changeover_.may_lack_ports(record))
+      continue;
     (*update.add_chains() = record).mutable_chain()->clear_ports_unconfirmed();
   }
 }
@@ -148,8 +150,7 @@ bool Agent::is_news(const pb::ChainRecord& record) const {
   return held->chain().version() != record.chain().version() ||
          held->chain().instances_version() != record.chain().instances_version() ||
          held->chain().ports_unconfirmed() != record.chain().ports_unconfirmed() ||
-         !std::ranges::equal(held->chain().ports(), record.chain().ports(), {}, &pb::Port::SerializeAsString,
-                             &pb::Port::SerializeAsString) ||
+         !have_same_ports(held->chain(), record.chain()) ||
          held->chain().removed() != record.chain().removed() ||
          held->chain().shut() != record.chain().shut() ||
          held->chain().evicted() != record.chain().evicted() ||

@@ -6,6 +6,7 @@
 #include "control/chain_settings.h"
 #include "control/limits.h"
 #include "control/places.h"
+#include "control/ports.h"
 #include "control/token.h"
 
 namespace cw::control {
@@ -96,7 +97,13 @@ bool Changeover::declines(const pb::ChainRecord& record, const Directory& direct
   if (namesake != running_.end() && namesake->second.incarnation() != chain.incarnation()) return true;
   if (!changed_over_ || !record.from_backup() || chain.removed()) return false;
   const pb::ChainRecord* held = directory.find_chain(chain.id());
-  return held == nullptr || spec_of(held->chain()).SerializeAsString() != spec_of(chain).SerializeAsString();
+  return held == nullptr ||
+         spec_of(held->chain()).SerializeAsString() != spec_of(chain).SerializeAsString() ||
+         (held->inherited() && !have_same_ports(held->chain(), chain));
+}
+
+bool Changeover::may_lack_ports(const pb::ChainRecord& record) const {
+  return !changed_over_ && record.from_backup() && has_sets(record.chain());
 }
 
 void Changeover::sift(pb::SyncUpdate& update, const Directory& directory) {
@@ -126,6 +133,8 @@ void Changeover::sift(pb::SyncUpdate& update, const Directory& directory) {
     vnis_[chain.vni()] = leftover_of(record, pb::Leftover::SERVED);
     return false;
   });
+  for (pb::ChainRecord& record : *update.mutable_chains())
+    record.mutable_chain()->set_ports_unconfirmed(may_lack_ports(record));
   keep_inherited(update, directory);
   list_leftovers();
 }

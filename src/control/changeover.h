@@ -9,8 +9,8 @@ namespace cw::control {
 // What a tap keeps when it changes over to a new incarnation (incarnation.h). The backup may be older than
 // the tap's chains, and the rule is that a restore by itself changes nothing that a tap does:
 //
-// - It takes a chain from the backup only if it was running that chain with those settings. It declines any
-//   other, until the operator has applied or removed that chain.
+// - It takes a chain from the backup only if it was running that chain with those settings and ports. It
+//   declines any other, until the operator has applied or removed that chain.
 // - It goes on running the chains that it had, each until it takes one with that id, VNI or point, or the
 //   operator has put that chain on other taps.
 // - It passes over the removal of a chain that it does not run, if that would displace one that it does.
@@ -31,6 +31,9 @@ class Changeover {
 
   // Takes out the chains that the tap declines, and has it keep those that it is to go on running.
   void sift(pb::SyncUpdate& update, const Directory& directory);
+
+  // A tap with an empty disk cannot tell which guests have come since the backup, until the chain is applied.
+  bool may_lack_ports(const pb::ChainRecord& record) const;
 
   void add_to(pb::SyncRequest& request) const;
 

@@ -76,6 +76,7 @@ void carry_chain(Edit edit, const pb::Restore& restore, const pb::ChainRecord& o
     record.set_list_end(kEndUnknown);
     return edit.state.put(std::move(record));
   }
+  *record.mutable_ports() = old.ports();
   record.set_assignment(restore.stamp());
   record.set_last_version(restore.first_version() - 1);
   record.set_from_backup(true);

@@ -63,11 +63,20 @@ Result<pb::Port> complete_port(const pb::Chain& chain, pb::Port port) {
   return port;
 }
 
+// A tap device shows only the last five bytes of its guest's.
+std::set<std::string> shown_addresses(const pb::Port& port) {
+  std::set<std::string> shown;
+  for (const std::string& mac : port.macs()) shown.insert(mac.substr(2));
+  if (!port.host_mac().empty()) shown.insert(port.host_mac().substr(2));
+  return shown;
+}
+
 // One name may be in many rows, since only one guest at a time can have it.
 bool share_a_guest(const pb::Port& a, const pb::Port& b) {
-  return a.server() == b.server() && a.interface() == b.interface() &&
-         ((!a.host_mac().empty() && a.host_mac() == b.host_mac()) ||
-          std::ranges::find_first_of(a.macs(), b.macs()) != a.macs().end());
+  if (a.server() != b.server() || a.interface() != b.interface()) return false;
+  const std::set<std::string> others = shown_addresses(b);
+  return std::ranges::any_of(shown_addresses(a),
+                             [&](const std::string& own) { return others.contains(own); });
 }
 
 bool share_frames(const pb::Chain& a, const pb::Chain& b) {
@@ -75,6 +84,64 @@ bool share_frames(const pb::Chain& a, const pb::Chain& b) {
   return std::ranges::any_of(slices_of(a), [&](const Slice& slice) {
     return std::ranges::any_of(others, [&](const Slice& other) { return clash(slice, other); });
   });
+}
+
+std::vector<Point> points_at(const pb::Chain& chain, const std::string& node) {
+  std::vector<Point> points;
+  for (const pb::Tap* tap : taps_of(chain)) {
+    if (tap->node() != node) continue;
+    for (const auto* texts : {&tap->points(), &tap->return_points()}) {
+      for (const std::string& text : *texts) points.push_back(*parse_point(text));
+    }
+  }
+  return points;
+}
+
+// Whether `point`, of another chain at that tap, is where this chain watches the row's interface.
+bool is_at_row(const Point& point, const pb::Chain& chain, const pb::Port& row, const std::string& tap) {
+  return point.port == 0 && point.interface == row.interface() &&
+         std::ranges::any_of(points_at(chain, tap), [&](const Point& own) {
+           return own.set() == row.set() && own.direction == point.direction;
+         });
+}
+
+// A name alone may be free for another guest by the time that a row is put. A reserved one never is.
+Status check_not_reserved(const ClusterState& state, const pb::Chain& chain, const pb::Port& port,
+                          const std::string& tap) {
+  for (const ChainId id : state.work(tap).chains) {
+    const pb::Chain& other = state.chain(id)->chain();
+    if (id == chain.id() || other.removed()) continue;
+    for (const Point& point : points_at(other, tap)) {
+      if (point.reserved && is_at_row(point, chain, port, tap) && share_frames(chain, other))
+        return fail(Code::kConflict, "that name is reserved for chain '{}' of tenant '{}'", other.name(),
+                    other.tenant());
+    }
+  }
+  return {};
+}
+
+// A point that the chain has already may be its stopped guest's, whose name has gone to the port.
+Status check_takes_no_row(const ClusterState& state, const pb::Chain& chain, const std::string& tap,
+                          const Point& point) {
+  const pb::NodeRecord* node = state.node(tap);
+  if (node == nullptr) return {};
+  const pb::ChainRecord* old = state.chain(chain.tenant(), chain.name());
+  const auto is_same = [&](const Point& had) {
+    return had.interface == point.interface && had.direction == point.direction &&
+           had.reserved >= point.reserved;
+  };
+  for (const ChainId id : state.work(tap).chains) {
+    const pb::ChainRecord& record = *state.chain(id);
+    for (const pb::Port& row : record.ports()) {
+      if (&record == old || record.chain().removed() || row.server() != node->spec().host() ||
+          !is_at_row(point, record.chain(), row, tap) || !share_frames(chain, record.chain()) ||
+          (old != nullptr && std::ranges::any_of(points_at(old->chain(), tap), is_same)))
+        continue;
+      return fail(Code::kConflict, "{} is the interface of port '{}' of chain '{}' of tenant '{}'",
+                  point.interface, row.id(), record.chain().name(), record.chain().tenant());
+    }
+  }
+  return {};
 }
 
 Status check_no_other_row(const ClusterState& state, const pb::Chain& chain, const pb::Port& port,
@@ -103,6 +170,7 @@ Result<pb::Port> admit_port(const ClusterState& state, const pb::Chain& chain, c
   }
   for (const std::string& tap : taps) {
     if (Status alone = check_no_other_row(state, chain, *port, tap); !alone) return alone.error();
+    if (Status free = check_not_reserved(state, chain, *port, tap); !free) return free.error();
   }
   return port;
 }
@@ -162,6 +230,7 @@ Status admit_sets(Edit edit, const pb::Chain& chain) {
             return fail(Code::kInvalid, "\"{}\" is a point of a later edition", text);
           if (!point.set().empty() && stage > 0 && stage < exit_stage(chain))
             return fail(Code::kInvalid, "\"{}\": only a tagger or an exit watches a set of ports", text);
+          if (Status free = check_takes_no_row(edit.state, chain, tap->node(), point); !free) return free;
         }
       }
     }
@@ -181,6 +250,11 @@ void show_ports_to(const ClusterState& state, const pb::NodeSpec& node, pb::Chai
 }
 
 bool has_sets(const pb::Chain& chain) { return !sets_in(chain).empty(); }
+
+bool have_same_ports(const pb::Chain& a, const pb::Chain& b) {
+  return std::ranges::equal(a.ports(), b.ports(), {}, &pb::Port::SerializeAsString,
+                            &pb::Port::SerializeAsString);
+}
 
 std::string full_version(const pb::Chain& chain) {
   return chain.instances_version() == 0 ? std::to_string(chain.version())

@@ -15,7 +15,7 @@ inline constexpr int kMaxPortMacs = 16;
 // A repeat changes nothing, and waits as the first did.
 Status change_port(Edit edit, const pb::PortChange& change);
 
-// Whether sets and reserved names are written where they may be.
+// Whether sets and reserved names are written where they may be, and no new point is another chain's port.
 Status admit_sets(Edit edit, const pb::Chain& chain);
 
 // Leaves of a record's ports what that node is to have. A tap has its server's in `chain`, and a gateway all,
@@ -23,6 +23,7 @@ Status admit_sets(Edit edit, const pb::Chain& chain);
 void show_ports_to(const ClusterState& state, const pb::NodeSpec& node, pb::ChainRecord& record);
 
 bool has_sets(const pb::Chain& chain);
+bool have_same_ports(const pb::Chain& a, const pb::Chain& b);  // In two copies for one tap.
 
 // "3", or "3.1" once instances have joined or left. It differs after every change of the settings.
 std::string full_version(const pb::Chain& chain);

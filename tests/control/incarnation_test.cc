@@ -191,6 +191,65 @@ TEST_F(Incarnations, EndAChainThatWasClosingWithAListOfUnknownLength) {
   EXPECT_FALSE(held("tagger-0", 1));
 }
 
+// The backup has a chain with a set of ports, and one row.
+class RestoredPorts : public Incarnations {
+ protected:
+  RestoredPorts() {
+    spec_.clear_functions();
+    spec_.add_tagger_at("ports/web:rx");
+    spec_.add_exit_at("out:tx");
+    EXPECT_TRUE(apply(spec_));
+    put(1);
+    back_up();
+  }
+
+  void put(int guest) {
+    pb::ControlCommand command;
+    command.mutable_port()->mutable_chain()->set_name(spec_.name());
+    pb::Port& port = *command.mutable_port()->mutable_port();
+    port.set_id(std::to_string(guest));
+    port.set_server("server-0");
+    port.set_interface("vm");
+    port.add_macs(fmt::format("02:00:00:00:00:{:02}", guest));
+    fleet_.must(command);
+    fleet_.world().run_for(10 * kSecond);
+  }
+
+  const pb::Chain& at_tap() { return held("tagger-0", last_id())->chain(); }
+
+  pb::ChainSpec spec_ = chain_of("acme", 77);
+};
+
+TEST_F(RestoredPorts, N4600_ComeBackAndCanChange) {
+  restore();
+  EXPECT_EQ(at_tap().ports_size(), 1);
+  put(2);
+  EXPECT_EQ(at_tap().ports_size(), 2);
+  EXPECT_FALSE(at_tap().ports_unconfirmed());
+  EXPECT_THAT(problems(), IsEmpty());
+}
+
+TEST_F(RestoredPorts, N4600_ATapKeepsLaterRowsUntilTheClusterHasThemAgain) {
+  put(2);
+  restore();
+  EXPECT_EQ(at_tap().ports_size(), 2);
+  EXPECT_THAT(problems(), Contains(HasSubstr("chains that differ")));
+  put(2);
+  EXPECT_THAT(problems(), IsEmpty());
+}
+
+TEST_F(RestoredPorts, N4600_ATapWithAnEmptyDiskDistrustsThemUntilTheChainIsApplied) {
+  fleet_.process("tagger-0").kill();
+  fleet_.cache("tagger-0").clear();
+  restore();
+  EXPECT_TRUE(at_tap().ports_unconfirmed());
+  fleet_.process("tagger-0").restart();
+  fleet_.world().run_for(10 * kSecond);
+  EXPECT_TRUE(at_tap().ports_unconfirmed());
+  ASSERT_TRUE(apply(spec_));
+  EXPECT_FALSE(at_tap().ports_unconfirmed());
+}
+
 using Changeovers = Incarnations;
 
 TEST_F(Changeovers, ALostChainRunsUntilItsTenantHasItAgain) {

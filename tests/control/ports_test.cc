@@ -156,6 +156,33 @@ TEST_F(Ports, AGuestIsInOneRowThoughItsNameMayBeInMany) {
   EXPECT_EQ(outcome({"PUT", path(1, 0, 4), body(2)}), "[]");
 }
 
+TEST_F(Ports, N4601_RowsThatATapDeviceCouldNotTellApartAreRefused) {
+  EXPECT_EQ(put(1), "[]");
+  for (const char* given :
+       {R"({"interface": "vm", "macs": ["06:00:00:00:00:01"]})",
+        R"({"interface": "vm", "macs": ["02:00:00:00:00:02"], "host_mac": "fe:00:00:00:00:01"})"})
+    EXPECT_THAT(outcome({"PUT", path(2, 0), given}), HasSubstr("is port 'p1'"));
+}
+
+TEST_F(Ports, N4603_APointAndAnotherChainsPortCannotBeGivenOneInterface) {
+  const auto with_point = [](const char* point) {
+    pb::ChainSpec spec = with_guests(4);
+    spec.mutable_taggers(0)->set_at(0, point);
+    return spec;
+  };
+  EXPECT_EQ(put(1), "[]");
+  EXPECT_THAT(apply(with_point("vm:rx"), "").value("error", ""), HasSubstr("interface of port 'p1'"));
+  EXPECT_EQ(outcome({"DELETE", path(1, 0)}), "[]");
+  EXPECT_TRUE(fleet_.apply(with_point("vm:rx reserved")));
+  EXPECT_THAT(put(1), HasSubstr("reserved for chain 'chain-4'"));
+  EXPECT_EQ(put(1, 1), "[]");
+
+  // A name that is not reserved may go to another guest, and its chain can still be applied.
+  EXPECT_TRUE(fleet_.apply(with_point("vm:rx")));
+  EXPECT_EQ(put(1), "[]");
+  EXPECT_TRUE(fleet_.apply(with_point("vm:rx")));
+}
+
 TEST_F(Ports, BadRowsAreRefused) {
   for (const auto& [given, cause] : std::vector<std::pair<std::string, std::string>>{
            {R"({"interface": "vm"})", "needs 1 to 16 macs"},
