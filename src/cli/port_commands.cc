@@ -79,7 +79,8 @@ void add_port_commands(CLI::App& app) {
   add_port_list(*port.add_subcommand("list", "List a chain's ports, with their states"));
   CLI::App& remove = *port.add_subcommand("delete", "Delete a port, once its guest has left");
   on_operator_run(remove, [choice = PortChoice(remove)](OperatorClient& client) {
-    return client.change("DELETE", choice.path(), fmt::format("deleted port '{}'", *choice.id));
+    return client.change("DELETE", choice.path(),
+                         fmt::format("there is now no port '{}' on '{}'", *choice.id, *choice.server));
   });
 }
 

@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
+#include "os/clock.h"
 #include "os/files.h"
 #include "packet/bytes.h"
 #include "survey.pb.h"
@@ -12,12 +14,19 @@ namespace cw::kernel {
 namespace {
 
 constexpr uint32_t kBindingsFormat = 1;
+constexpr Nanos kBindingsRetry = 5 * kSecond;
 
-// libvirt and OpenStack give a tap device its guest's address, with another first byte.
+// libvirt and OpenStack give a tap device its guest's address, with fe for its first byte, or fa if that was
+// fe.
+MacAddress as_on_tap_device(MacAddress guest) {
+  guest[0] = guest[0] == 0xfe ? 0xfa : 0xfe;
+  return guest;
+}
+
 bool shows_one_of(const Link& link, const auto& addresses) {
   return std::ranges::any_of(addresses, [&](const MacAddress& address) {
-    return address == link.address ||
-           (link.guest && std::equal(address.begin() + 1, address.end(), link.guest->begin() + 1));
+    return address == link.address || address == link.guest ||
+           (link.guest && as_on_tap_device(address) == link.address);
   });
 }
 
@@ -36,11 +45,14 @@ Bindings::Bindings(std::filesystem::path file) : file_(std::move(file)) {
 }
 
 Bindings::~Bindings() {
-  if (saving_.valid()) saving_.wait();
+  if (saving_.valid()) is_unsaved_ |= !saving_.get();
+  is_unsaved_ |= retry_at_ != kForever;
   save();
 }
 
 void Bindings::set_chain(ChainId chain, const Wanted& wanted) {
+  for (const auto& [key, listed] : wanted) inherit(key, wanted);
+  const bool is_first = chains_.insert(chain).second;
   for (auto each = bindings_.lower_bound({chain}); each != bindings_.end() && each->first.chain == chain;) {
     is_unsaved_ |= !wanted.contains(each->first);
     each = wanted.contains(each->first) ? std::next(each) : bindings_.erase(each);
@@ -50,7 +62,52 @@ void Bindings::set_chain(ChainId chain, const Wanted& wanted) {
     Binding& binding = bindings_[key];
     const bool is_as_before = std::exchange(binding.is_wanted, true) && binding.listed == listed;
     binding.listed = listed;
+    if (is_first && !key.identities.empty() && !key.by_host_end && !binding.last) {
+      if (const Result<Link> link = find_link(key.name); link && link->has_peer && link->is_running)
+        binding.suspect = link->index;
+    }
     if (!is_as_before && binding.outcome.interface == 0) resolve(key, binding);
+  }
+  clear_suspects();
+}
+
+// A port that gains or loses an address is still the same guest's.
+void Bindings::inherit(const Key& key, const Wanted& wanted) {
+  if (bindings_.contains(key)) return;
+  for (auto each = bindings_.lower_bound({key.chain, key.name});
+       each != bindings_.end() && each->first.chain == key.chain && each->first.name == key.name; ++each) {
+    if (wanted.contains(each->first) ||
+        std::ranges::find_first_of(key.identities, each->first.identities) == key.identities.end())
+      continue;
+    (bindings_[key] = each->second).is_wanted = false;
+    return;
+  }
+}
+
+// What one port knows for its own is no other's.
+void Bindings::clear_suspects() {
+  for (auto& [key, binding] : bindings_) {
+    const auto has_it = [&](const auto& other) {
+      return !other.first.identities.empty() && other.second.outcome.interface == binding.suspect;
+    };
+    if (binding.suspect == 0 || std::ranges::none_of(bindings_, has_it)) continue;
+    binding.suspect = 0;
+    if (binding.outcome.interface == 0) resolve(key, binding);
+  }
+}
+
+// An interface may have had its name for only a while, and have gone on under another or in another
+// namespace.
+void Bindings::follow(const Key& key, Binding& binding, const LinkNews& news) {
+  binding.has_left |= news.moved.contains(binding.outcome.interface);
+  const auto named = news.names.find(key.name);
+  if (named == news.names.end() || (binding.last && binding.last->index != 0)) return;
+  for (const int index : std::views::keys(named->second)) {
+    binding.has_left |= news.moved.contains(index) && !binding.met.contains(index);
+    const Result<Link> link = find_link(index);
+    if (!link || link->name == key.name || !link->guest) continue;
+    const bool knows_guest = !key.identities.empty() || (binding.last && !key.reserved);
+    if (knows_guest && owner_of(*link, key, binding) == Owner::kOwn) return keep(*link, binding);
   }
 }
 
@@ -64,11 +121,15 @@ std::vector<Bindings::Change> Bindings::hear(const LinkNews& news) {
     const Outcome before = binding.outcome;
     const bool is_deleted = news.deleted.contains(before.interface);  // Another may have its index by now.
     if (is_deleted) binding.last->index = 0;
+    follow(key, binding, news);
     resolve(key, binding);
     const bool has_moved = is_deleted || binding.outcome.interface != before.interface;
-    const auto is_met = [&](int index) { return binding.met.contains(index); };
-    const bool may_have_missed = (named != news.names.end() && !std::ranges::all_of(named->second, is_met)) ||
-                                 (news.is_incomplete && (has_moved || before.interface == 0));
+    const auto was_up_unmet = [&](const auto& each) {
+      return each.second && !binding.met.contains(each.first);
+    };
+    const bool may_have_missed =
+        (named != news.names.end() && std::ranges::any_of(named->second, was_up_unmet)) ||
+        (news.is_incomplete && (has_moved || before.interface == 0));
     std::erase_if(binding.met,
                   [&](int met) { return news.deleted.contains(met) && met != binding.outcome.interface; });
     if (has_moved || may_have_missed || binding.outcome.is_blind != before.is_blind)
@@ -78,7 +139,11 @@ std::vector<Bindings::Change> Bindings::hear(const LinkNews& news) {
 }
 
 Bindings::Owner Bindings::owner_of(const Link& link, const Key& key, const Binding& binding) {
-  if (!key.identities.empty()) return shows_one_of(link, key.identities) ? Owner::kOwn : Owner::kAnother;
+  if (key.by_host_end) return link.address == key.identities.front() ? Owner::kOwn : Owner::kAnother;
+  if (!key.identities.empty()) {
+    if (shows_one_of(link, key.identities)) return Owner::kOwn;
+    return link.index == binding.suspect ? Owner::kUnknown : Owner::kAnother;
+  }
   if (key.reserved || !binding.last || link.guest == binding.last->guest ||
       shows_one_of(link, binding.listed))
     return Owner::kOwn;
@@ -95,6 +160,12 @@ Bindings::Outcome Bindings::judge(const Link& link, const Key& key, const Bindin
   const Owner owner = owner_of(link, key, binding);
   if (owner == Owner::kOwn) return {link.index};
   if (owner == Owner::kAnother) return {0, false, fmt::format("interface {} is another guest's", key.name)};
+  if (!key.identities.empty()) {
+    return {0, true,
+            fmt::format("interface {} is another guest's, or its own has changed its address. Put the port "
+                        "with that address, or delete it",
+                        key.name)};
+  }
   return {
       0, link.is_up,
       fmt::format("interface {} is new, and may be another guest's. Give it its former Ethernet address, or "
@@ -129,6 +200,8 @@ void Bindings::resolve(const Key& key, Binding& binding) {
   } else if (kept && !has_rival) {
     outcome = {kept->index};
   }
+  if (binding.has_left && outcome.interface == 0)
+    outcome = {0, true, fmt::format("interface {} has moved to another network namespace", key.name)};
   if (kept) binding.met.insert(kept->index);
   if (outcome.interface != 0) keep(kept && !has_rival ? *kept : *named, binding);
 }
@@ -143,6 +216,7 @@ void Bindings::keep(const Link& link, Binding& binding) {
                  kept.address != binding.last->address;
   binding.last = std::move(kept);
   binding.has_run = has_run;
+  binding.has_left = false;
 }
 
 // An index may have gone to another interface while no process watched.
@@ -186,12 +260,17 @@ std::string Bindings::serialize() const {
 }
 
 void Bindings::save() {
-  if (!is_unsaved_ || file_.empty()) return;
-  if (saving_.valid() && saving_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return;
+  if (saving_.valid()) {
+    if (saving_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return;
+    if (!saving_.get()) retry_at_ = io::monotonic_now() + kBindingsRetry;
+  }
+  if (file_.empty() || (!is_unsaved_ && io::monotonic_now() < retry_at_)) return;
   is_unsaved_ = false;
+  retry_at_ = kForever;
   saving_ = std::async(std::launch::async, [file = file_, bytes = serialize()] {
-    if (const Status written = io::write_file(file, bytes); !written)
-      spdlog::warn("{}", written.error().message);
+    const Status written = io::write_file(file, bytes);
+    if (!written) spdlog::warn("{}", written.error().message);
+    return static_cast<bool>(written);
   });
 }
 

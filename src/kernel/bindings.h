@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <future>
 
+#include "base/time.h"
 #include "base/verdict.h"
 #include "kernel/links.h"
 
@@ -12,7 +13,7 @@ namespace cw::kernel {
 // so a point belongs to a guest, and its name only finds candidates:
 //
 // - A point stays with its interface for as long as that exists, whatever it is called.
-// - A port takes an interface of its name that shows one of its identities.
+// - A port takes an interface that has or has had its name, and shows one of its identities.
 // - Any other point takes the first interface of its name, and from then on only one that shows the same
 //   guest, or a guest that the chain's points give for that name. A file keeps that across restarts.
 //
@@ -25,6 +26,7 @@ class Bindings {
     std::string name;
     std::vector<MacAddress> identities;  // Only a port has any.
     bool reserved = false;               // It takes any interface of that name.
+    bool by_host_end = false;  // Its identity is the interface's own address, whatever a guest shows.
 
     auto operator<=>(const Key&) const = default;
   };
@@ -66,13 +68,18 @@ class Bindings {
     std::optional<Link> last;  // The interface that it has or last had. Its index is 0 once that has gone.
     bool has_run = false;      // Until then its guest's address may still be set.
     bool is_unsure = false;    // Linux did not answer, so any news makes it ask again.
-    std::set<int> met;         // The living interfaces that it has judged.
+    bool has_left = false;     // Its interface may live on in another namespace.
+    int suspect = 0;    // It had the name as the tap started: another guest's, or its own with a new address.
+    std::set<int> met;  // The living interfaces that it has judged.
     Outcome outcome;
   };
 
   enum class Owner : uint8_t { kOwn, kAnother, kUnknown };
   static Owner owner_of(const Link& link, const Key& key, const Binding& binding);
   static Outcome judge(const Link& link, const Key& key, const Binding& binding);
+  void inherit(const Key& key, const Wanted& wanted);
+  void clear_suspects();
+  void follow(const Key& key, Binding& binding, const LinkNews& news);
   void resolve(const Key& key, Binding& binding);
   void keep(const Link& link, Binding& binding);
   void load();
@@ -81,8 +88,10 @@ class Bindings {
   std::filesystem::path file_;
   std::string boot_;
   std::map<Key, Binding> bindings_;
+  std::set<ChainId> chains_;  // That this process has been given.
   bool is_unsaved_ = false;
-  std::future<void> saving_;
+  Nanos retry_at_ = kForever;  // After a write that failed.
+  std::future<bool> saving_;
 };
 
 }  // namespace cw::kernel

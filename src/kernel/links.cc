@@ -51,6 +51,7 @@ Result<Link> describe_link(Netlink request) {
     space = number_in<int32_t>(attributes, IFLA_LINK_NETNSID);
   });
   if (!asked) return asked.error();
+  link.has_peer = peer.has_value();
   if (peer) link.guest = address_of_peer(*peer, space).value_or(link.address);
   return link;
 }
@@ -86,7 +87,7 @@ LinkNews read_link_news(int socket) {
   struct {
     nlmsghdr header;
     ifinfomsg place;
-    std::array<uint8_t, 64> attributes;  // A link's name comes first.
+    std::array<uint8_t, 4096> attributes;  // Those that may be cut off come after all that are read.
   } message{};
   LinkNews news;
   for (; recv(socket, &message, sizeof message, 0) >= 0 || errno == ENOBUFS; message = {}) {
@@ -103,9 +104,10 @@ LinkNews read_link_news(int socket) {
     news.interfaces.insert(index);
     if (!of_link) news.refiltered.insert(index);
     if (!of_link || message.place.ifi_family != AF_UNSPEC) continue;  // A bridge tells of its ports too.
-    std::set<int>& up = news.names[text_in(message.attributes, IFLA_IFNAME)];
-    if ((message.place.ifi_flags & IFF_UP) != 0) up.insert(index);
-    if (type == RTM_DELLINK) news.deleted.insert(index);
+    news.names[text_in(message.attributes, IFLA_IFNAME)][index] |= (message.place.ifi_flags & IFF_UP) != 0;
+    if (type != RTM_DELLINK) continue;
+    news.deleted.insert(index);
+    if (number_in<int>(message.attributes, IFLA_NEW_IFINDEX)) news.moved.insert(index);
   }
   return news;
 }

@@ -22,6 +22,7 @@ struct Link {
   // What it shows of the guest behind it: a veth's peer's address, or a tap device's own. Nothing for a card,
   // a bridge or a tunnel, which lead to no one guest.
   std::optional<MacAddress> guest;
+  bool has_peer = false;  // Then its guest may be able to change that.
 };
 
 // kNotFound only if Linux says that there is none. A name may be an alternative one.
@@ -35,9 +36,12 @@ std::string name_of_link(int index);  // For a message.
 struct LinkNews {
   std::set<int> interfaces;
   std::set<int> refiltered;  // Those of them whose qdiscs or filters have,
-  std::set<int> deleted;     // and those that have left the namespace.
-  std::map<std::string, std::set<int>>
-      names;                   // Each that was told of, with the interfaces that were up under it.
+  std::set<int> deleted;     // those that have left the namespace,
+  std::set<int> moved;       // and those of these that live on in another.
+
+  // Each name that was told of, the interfaces that have had it, and whether each was up meanwhile.
+  std::map<std::string, std::map<int, bool>> names;
+
   bool anything = false;       // Something has changed that is no one interface's,
   bool is_incomplete = false;  // or some news was lost.
 

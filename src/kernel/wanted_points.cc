@@ -11,7 +11,9 @@ WantedPoint share_of(const pb::Chain& chain, int index, Point point) {
   for (const std::string& text : port.macs()) own.push_back(*parse_mac(text));
   if (std::erase(point.ends.macs, kOwnMac) > 0) std::ranges::copy(own, std::back_inserter(point.ends.macs));
   if (!port.host_mac().empty()) own = {*parse_mac(port.host_mac())};
-  return {std::move(point), {chain.id(), port.interface(), std::move(own)}, index};
+  return {std::move(point),
+          {chain.id(), port.interface(), std::move(own), false, !port.host_mac().empty()},
+          index};
 }
 
 }  // namespace

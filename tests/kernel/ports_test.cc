@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 #include <linux/if_tun.h>
 #include <sys/ioctl.h>
 
@@ -28,6 +29,13 @@ class PortsTest : public WatcherTest {
   void TearDown() override {
     watcher.reset();
     std::filesystem::remove(file);
+  }
+
+  void lose_disk() {
+    watcher.reset();
+    std::filesystem::remove(file);
+    restart();
+    watcher->set_chain(settings);
   }
 
   void restart() {
@@ -63,6 +71,13 @@ class PortsTest : public WatcherTest {
   }
 
   static void stop() { OwnNetwork::run("ip link delete dev vm"); }
+
+  static void rename(const std::string& name) {
+    OwnNetwork::run(fmt::format(
+        "ip link set dev vm down && ip link set dev vm name {0} && ip link set dev {0} up && "
+        "ip link set dev guest down && ip link set dev guest name {0}-guest && ip link set dev {0}-guest up",
+        name));
+  }
 
   void await_audit() {
     const Nanos now = io::monotonic_now();
@@ -208,6 +223,98 @@ TEST_F(PortsTest, NoNewNameOrAddressMakesALivePortIdle) {
   EXPECT_TRUE(logs_a_frame("other"));
   OwnNetwork::run(fmt::format("ip link add name vm type veth peer name twin address {}", kGuest));
   EXPECT_EQ(state_of(0), pb::PortStates::BLIND);
+}
+
+TEST_F(PortsTest, N4601_AGuestWhoseAddressDiffersInItsFirstByteIsAStranger) {
+  put_port();
+  boot("06:00:00:00:01:01");
+  EXPECT_FALSE(logs_a_frame());
+  stop();
+  OwnNetwork::run("ip tuntap add name vm mode tap && ip link set dev vm address 06:00:00:00:01:01 up");
+  EXPECT_EQ(state_of(0), pb::PortStates::ABSENT);
+}
+
+TEST_F(PortsTest, N4601_NoGuestCanShowAHostEndsAddress) {
+  put_port();
+  settings.mutable_ports(0)->set_host_mac(kStranger);
+  watcher->set_chain(settings);
+  boot(kStranger);
+  EXPECT_FALSE(logs_a_frame());
+  OwnNetwork::run(fmt::format("ip link set dev vm address {}", kStranger));
+  EXPECT_TRUE(logs_a_frame());
+}
+
+TEST_F(PortsTest, N4602_APortThatIsRenamedBeforeTheTapLooksIsWatched) {
+  put_port();
+  for (const char* guest : {kStranger, kGuest}) {
+    boot(guest);
+    rename(guest == kGuest ? "own" : "other");
+  }
+  EXPECT_TRUE(logs_a_frame("own"));
+  EXPECT_FALSE(logs_a_frame("other"));
+}
+
+TEST_F(PortsTest, N4602_ARowThatChangesKeepsItsInterface) {
+  boot(kGuest);
+  put_port();
+  rename("other");
+  settings.mutable_ports(0)->add_macs("02:00:00:00:01:02");
+  watcher->set_chain(settings);
+  EXPECT_TRUE(logs_a_frame("other"));
+  expect_no_lapse();
+}
+
+TEST_F(PortsTest, N4602_APortThatLivesOnInAnotherNamespaceIsBlind) {
+  boot(kGuest);
+  put_port();
+  await_audit();
+  // The pair goes with that namespace, soon after the shell.
+  OwnNetwork::run(
+      "unshare --net sh -c 'nsenter --net=/proc/$PPID/ns/net ip link set dev vm netns $$; exit $?'; exit $?");
+  EXPECT_EQ(state_of(0), pb::PortStates::BLIND);
+}
+
+TEST_F(PortsTest, N4602_ATapThatHasLostItsDiskDoubtsAGuestWithAnotherAddress) {
+  boot(kGuest);
+  put_port();
+  OwnNetwork::run(fmt::format("ip link set dev guest address {}", kStranger));
+  lose_disk();
+  const Nanos since = io::monotonic_now();
+  EXPECT_FALSE(logs_a_frame());
+  EXPECT_TRUE(unwatched(1, Side::kIn, since, watcher->through()));
+  put_port(kStranger);
+  EXPECT_EQ(state_of(0), pb::PortStates::ABSENT);
+}
+
+TEST_F(PortsTest, N4604_AGuestIsSavedOnceTheDiskTakesItAgain) {
+  boot(kGuest);
+  std::filesystem::create_directory(file);  // No file can take its place.
+  watch("vm:tx");
+  await_audit();
+  std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  std::filesystem::remove(file);
+  watcher.reset();
+  stop();
+  boot(kStranger);
+  restart();
+  watch("vm:tx");
+  EXPECT_FALSE(logs_a_frame());
+}
+
+TEST_F(PortsTest, Open_N4605_ATapThatHasLostItsDiskFollowsNoNameToAStranger) {
+  boot(kGuest);
+  watch("vm:tx");
+  stop();
+  boot(kStranger);
+  lose_disk();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(logs_a_frame()), "");
+}
+
+TEST_F(PortsTest, Open_N4606_AGuestThatChangesItsAddressBeforeTheTapLooksIsNotAbsent) {
+  put_port();
+  boot(kGuest);
+  OwnNetwork::run(fmt::format("ip link set dev guest address {}", kStranger));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state_of(0), pb::PortStates::ABSENT), "");
 }
 
 TEST_F(PortsTest, ANewPortsLapseIsBoundedByItsCounters) {
