@@ -19,7 +19,7 @@ A reused name showed a stranger's connections to the first tenant ([P2](bugs/P2-
 A function that returns with a random address looks like a stranger. To watch it may leak, and to call it idle would accuse its links. So it is blind, and the operator gives it a fixed address or writes `reserved`.
 A name that was never found is blind for the same reason: it may be a slip. A row has no such doubt, since it states its guest.
 
-A tap that has lost its disk takes whatever has the name. To refuse would blind every chain at the upgrade, since that looks the same. Rows do not depend on the disk.
+A tap that has lost its disk takes whatever has the name. To refuse would blind every chain at the upgrade, since that looks the same. That is [still open](bugs/N4605-name-alone-may-still-leak.md).
 
 ## Birth and death
 
@@ -34,7 +34,7 @@ Linux takes an interface out of its lists before it takes the programs off. So t
 
 A tap needs points to be in the kernel, and directions, link talk and the check of addresses all go by them. So a row carries no stage or direction, as the study had it. The settings have a point for a whole set, `ports/web:rx`, and a row fills in the name and addresses. No rule about settings had to change.
 
-The rows are kept in their chain's record, so backups, caches and retirement needed no new code. The cost is that each change writes that record and sends it to the gateways. That is why a chain has at most 1,024. It was not measured at fleet size.
+The rows are kept in their chain's record, so we thought that backups, caches and retirement needed no new code. A restore [did](bugs/N4600-restore-loses-ports.md). The cost is that each change writes that record and sends it to the gateways. That is why a chain has at most 1,024. It was not measured at fleet size.
 
 States are asked of the taps when they are read. Through heartbeats they would be up to 4 s old, and each would cost the leader memory.
 

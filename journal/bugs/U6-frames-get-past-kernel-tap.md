@@ -16,6 +16,6 @@ Two things keep that rare. Where Linux has tcx, a tap goes ahead of other filter
 **What lost.** To doubt every opening in which the base rose: a busy guest's ring raises it at each reload.
 
 **What no count shows.** With nothing before the tap, a frame gets past only by `PACKET_QDISC_BYPASS` or `bpf_redirect_peer`, which take privilege in the tap's own namespace. Whoever has that can put in as many frames as the slack of that moment.
-The counts are then the same as an honest queue's. A steady flow of them is noticed. The manual states this. No card was run.
+The counts are then the same as an honest queue's. A steady flow of them is noticed, but on a card only if the tap sees no other frame. The manual states this. No card was run.
 
 **Test.** `BalanceTest.U6_*` and `AuditTest.U6_*`. The card's was expected to fail before. The others fail with their rules taken out.
