@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 #include <linux/if_tun.h>
 #include <linux/pkt_cls.h>
 #include <sys/ioctl.h>
@@ -78,6 +79,28 @@ TEST_F(AuditTest, AFrameThatAnEarlierFilterAcceptsIsNoticed) {
                      {{BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, TC_ACT_OK}, {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}});
     send(numbered_frame(1));
   });
+}
+
+TEST_F(AuditTest, Open_N4607_AFilterThatComesAndGoesBetweenTwoSamplesOfACardIsNoticed) {
+  io::OwnNetwork::run("ip link add name card up type bridge && tc qdisc add dev card clsact");
+  enters = "card:tx";
+  watch();
+  bool is_hidden = false;
+  for (int tries = 0; tries < 50 && !is_hidden; ++tries) {
+    sink = {};
+    add_first_filter("card", Point::Direction::kTx,
+                     {{BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, TC_ACT_OK}, {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}});
+    send(numbered_frame(1), {}, "card");
+    TcFilter{index_of("card"), Point::Direction::kTx, 4, 1}.detach();
+    await_audit();
+    is_hidden = sink.story.empty();
+    if (sink.lapses.empty())
+      continue;  // Otherwise a sample met the filter, and the tap has gone ahead of it.
+    io::OwnNetwork::run("tc qdisc delete dev card clsact && tc qdisc add dev card clsact");
+    watcher->remove_chain(1);
+    watch();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_hidden), "");
 }
 
 TEST_F(AuditTest, U6_AFrameIsNoticedThatGetsPastAsSoonAsTheProgramIsThere) {
