@@ -75,6 +75,7 @@ class ChangeArchive : public testing::Test {
 
 TEST_F(ChangeArchive, P4_HasEveryChangeThatLeftARecordInPagesBothWays) {
   std::vector<uint64_t> all;
+  all.reserve(500);
   for (int i = 0; i < 500; ++i) all.push_back(change(1 + i % 2));
   all.resize(all.size() - size_t{2} * kMaxHistory);
   EXPECT_EQ(state_.chain(1)->history_size(), kMaxHistory);
