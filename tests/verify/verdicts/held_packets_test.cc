@@ -316,7 +316,12 @@ TEST(HeldPackets, N2609_OneMayLeaveWithATrailerForThreeSecondsAfterThatIsWithdra
 
 // Until then it has the logs of a held packet that leaves translated.
 TEST(HeldPackets, N387_AForgeryIsToldFrom33sAfterANatsWitnessRestarted) {
-  EXPECT_THAT(findings_of({.allowed = {"nat"}, .restarts = {3}, .forgeries = {15}}), IsEmpty());
+  for (const double early : {15, 35}) {
+    uint64_t doubted = 0;
+    EXPECT_THAT(findings_of({.allowed = {"nat"}, .restarts = {3}, .forgeries = {early}}, &doubted),
+                IsEmpty());
+    EXPECT_EQ(doubted, 1) << early;
+  }
   EXPECT_THAT(findings_of({.allowed = {"nat"}, .restarts = {3}, .forgeries = {37.5}}), one_injection());
 }
 
