@@ -32,6 +32,9 @@ struct Tape {
 struct ChainTotals {
   uint64_t packets = 0;
   uint64_t policy_drops = 0;
+  // Of those, the ones after which the function let nothing out while it might still hold them. Verdicts may
+  // tell these as `function_silent`, and leave this at 0.
+  uint64_t lone_drops = 0;
   std::map<std::pair<Kind, std::string>, uint64_t> findings;  // Packets, by kind and place.
 
   bool operator==(const ChainTotals&) const = default;

@@ -44,6 +44,7 @@ void read_in_full(std::string_view line, ListedVerdict& listed, VerdictList& lis
     list.totals.findings[{finding.kind, finding.where}] += finding.packets;
   if (!verdict.findings.empty()) list.findings[listed.digest] = format_findings(verdict.findings);
   if (listed.state == ListedVerdict::kUnknown) {
+    listed.is_silent = verdict.reason == Reason::kFunctionSilent;
     list.unknown_packets[verdict.reason] += verdict.packets;
     list.findings[listed.digest] = fmt::format("{} at {}", name_of(verdict.reason), verdict.where);
   }
@@ -123,7 +124,9 @@ void TapeReader::hear_verdict(std::string_view line) {
   const std::string_view times_onward = rest;
   const Nanos last = or_throw(parse_time(next_value(rest, R"("last_time":")"))) - kTapeWallOffset;
   list.totals.packets += listed.flow == kStrayFlow ? 0 : packets;
-  list.totals.policy_drops += next_number(rest, R"("policy_drops":)");
+  const uint64_t policy_drops = next_number(rest, R"("policy_drops":)");
+  list.totals.policy_drops += policy_drops;
+  listed.has_policy_drops = policy_drops > 0;
   if (next_number(rest, R"("sequence":)") != list.verdicts.size())
     throw std::invalid_argument("a gap or repeat");
   const Nanos read = now();

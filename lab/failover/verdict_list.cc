@@ -4,6 +4,8 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "base/verdict_text.h"
+
 namespace cw::lab {
 namespace {
 
@@ -17,16 +19,48 @@ std::string_view describe(const ListedVerdict& verdict, const VerdictList& list)
   return findings != list.findings.end() ? findings->second.c_str() : kStateNames[verdict.state];
 }
 
+// Whether a function let a packet out just after one that it blocked, or just before, is within the clocks'
+// errors. untruths() holds each run to what was done.
+bool is_silence_or_block(const ListedVerdict& one, const ListedVerdict& other) {
+  return one.is_silent && other.has_policy_drops && other.state <= ListedVerdict::kIntact;
+}
+
 // `expected` is null if the reference has no such block.
 uint64_t Differences::* classify(const ListedVerdict* expected, const ListedVerdict& got) {
   if (expected != nullptr && *expected == got) return &Differences::same;
-  if (got.state == ListedVerdict::kUnknown) return &Differences::blinded;
-  const bool marginal = expected != nullptr && expected->block_digest == got.block_digest &&
-                        expected->state <= ListedVerdict::kIntact && got.state <= ListedVerdict::kIntact;
-  return marginal ? &Differences::marginal : &Differences::changed;
+  if (expected != nullptr && expected->block_digest == got.block_digest &&
+      (std::max(expected->state, got.state) <= ListedVerdict::kIntact ||
+       is_silence_or_block(*expected, got) || is_silence_or_block(got, *expected)))
+    return &Differences::marginal;
+  return got.state == ListedVerdict::kUnknown ? &Differences::blinded : &Differences::changed;
 }
 
 }  // namespace
+
+std::string untruths(ChainTotals done, const VerdictList& list) {
+  ChainTotals told = list.totals;
+  // Each verdict of a silent function stands for at least one lone drop, which is then no policy drop.
+  const auto silent =
+      static_cast<uint64_t>(std::ranges::count(list.verdicts, true, &ListedVerdict::is_silent));
+  if (silent > 0 && silent <= done.lone_drops) {
+    done.policy_drops =
+        std::clamp(told.policy_drops, done.policy_drops - done.lone_drops, done.policy_drops - silent);
+  }
+  std::string text;
+  const auto compare = [&](std::string_view what, uint64_t was, uint64_t is) {
+    if (was != is) text += fmt::format("; {}: {} done, {} told", what, was, is);
+  };
+  compare("packets", done.packets, told.packets);
+  compare("policy drops", done.policy_drops, told.policy_drops);
+  compare("silences", std::min(done.lone_drops, silent), silent);
+  for (const auto& [deed, packets] : told.findings) done.findings.try_emplace(deed);
+  for (const auto& [deed, packets] : done.findings)
+    compare(fmt::format("{} at {}", name_of(deed.first), deed.second), packets, told.findings[deed]);
+  if (text.empty()) return text;
+  for (const auto& [reason, packets] : list.unknown_packets)
+    text += fmt::format("; {} packets read {}", packets, name_of(reason));
+  return text;
+}
 
 void Differences::add(const std::string& chain, const VerdictList& reference, const VerdictList& run) {
   const auto count = [&](uint64_t Differences::* kind, const ListedVerdict& verdict, std::string_view was,

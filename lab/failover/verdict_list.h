@@ -15,6 +15,8 @@ struct ListedVerdict {
   uint64_t block_digest = 0;  // Of its counts and times.
   uint32_t digest = 0;        // Of its outcome, reason, findings and connection.
   State state = kClean;
+  bool is_silent = false;  // Its reason is `function_silent`.
+  bool has_policy_drops = false;
 
   bool operator==(const ListedVerdict&) const = default;
 };
@@ -27,11 +29,16 @@ struct VerdictList {
   std::map<Reason, uint64_t> unknown_packets;
 };
 
+// Each total in which a chain's verdicts differ from what was done, or nothing.
+std::string untruths(ChainTotals done, const VerdictList& list);
+
 // How a run's verdicts differ from a reference run's. Each counts verdicts, but for the last.
 struct Differences {
   uint64_t same = 0;
-  uint64_t marginal = 0;  // Intact in both, but clean in only one, or unverifiable for another reason.
-  uint64_t blinded = 0;   // Of unknown contents in this run only, or left to an open-ended record.
+  // Intact in both, but clean in only one, or unverifiable for another reason. Or a policy drop in one, and a
+  // silent function in the other.
+  uint64_t marginal = 0;
+  uint64_t blinded = 0;  // Of unknown contents in this run only, or left to an open-ended record.
   uint64_t skipped = 0;
   uint64_t repeated = 0;
   uint64_t changed = 0;  // In any other way, or new.

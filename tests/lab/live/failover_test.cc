@@ -37,6 +37,38 @@ TEST(Differences, FindPlantedFaults) {
   EXPECT_EQ(compare({first, {3, 0, 11, 4, kUnknown}}, true).blinded, 2);
 }
 
+constexpr ListedVerdict kSilentBlock{2, 0, 10, 1, kUnknown, true};
+
+TEST(Differences, N4301_OnlyAPolicyDropOfTheSameBlockMayTakeASilentFunctionsPlace) {
+  const auto between = [](ListedVerdict reference, ListedVerdict run) {
+    Differences differences;
+    differences.add("chain", {{reference}}, {{run}});
+    return differences;
+  };
+  const ListedVerdict blocked{2, 0, 10, 2, kIntact, false, true};
+  EXPECT_EQ(between(kSilentBlock, blocked).marginal, 1);
+  EXPECT_EQ(between(blocked, kSilentBlock).marginal, 1);
+  EXPECT_EQ(between(kSilentBlock, {2, 0, 10, 2, kIntact}).changed, 1);
+  EXPECT_EQ(between(kSilentBlock, {2, 0, 11, 2, kIntact, false, true}).changed, 1);
+  EXPECT_EQ(between({2, 0, 10, 1, kUnknown}, blocked).changed, 1);
+  EXPECT_EQ(between({2, 0, 10, 2, kClean}, kSilentBlock).blinded, 1);
+}
+
+TEST(Untruths, AFunctionMayBeCalledSilentOnlyAsOftenAsItWas) {
+  const auto is_true = [](uint64_t lone, size_t silent, uint64_t told) {
+    const VerdictList list{std::deque(silent, kSilentBlock), {.policy_drops = told}};
+    return untruths({.policy_drops = 10, .lone_drops = lone}, list).empty();
+  };
+  EXPECT_TRUE(is_true(2, 0, 10));
+  EXPECT_TRUE(is_true(2, 1, 9));
+  EXPECT_TRUE(is_true(2, 1, 8));
+  EXPECT_FALSE(is_true(2, 1, 7));
+  EXPECT_FALSE(is_true(2, 0, 9));
+  EXPECT_FALSE(is_true(2, 1, 10));
+  EXPECT_FALSE(is_true(0, 1, 9));
+  EXPECT_FALSE(is_true(0, 1, 10));
+}
+
 // A replay guesses the path's delay afresh, so a block that was only just confirmed may not be again.
 TEST(Failover, VerdictsSurviveACrashAndADisturbedMove) {
   const auto failover = Failover::prepare({.flows = 2000,
