@@ -51,3 +51,6 @@ A replay then has the logs of an unlogged copy that the hop held for one period,
 The stream's blocks are of unknown contents until other packets or a pause show it drained. Of the seven seeds only 1177 is left, and is of this kind.
 
 **Test.** `Keepalives.K31_*`: six seeds are told, and the seventh is neither accused nor vouched for.
+
+**Review of the proof,** by a second model. Accepted, for a stream that no pause and no other packet shows drained, which is what the requirements list.
+The proof does not fix the 400 ms and 1 s of margin. Those were chosen on honest stories that were accused without them, and what they excuse is never vouched for.

@@ -28,3 +28,5 @@ And a tap that answers but has lost its log was waited for too, which `NetworkFa
 
 **Proof of the limit.** Until a tap answers, the verifier sees the same of one that is cut off and one that is dead. If it waits for ever, one dead instance stops the chain's verdicts, against promise 6.
 So it gives up after some time, and a longer cut finds those blocks with final verdicts, which promise 5 keeps. They are `tap_blind`, with an incident. `Instances.N3065_ALongOne*` holds each untold drop to such a verdict.
+
+**Review of the proof,** by a second model. Accepted. It shows that some limit must exist, and the 30 s are a choice. So is the much shorter wait when the backlog is under 10 s, which gives up at most that backlog.

@@ -18,3 +18,6 @@ Every steady clock but the tap's has begun again, so all readings agree. The fir
 A slow wall clock hides a standstill in the same way, so right wall clocks prove nothing either ([N595](N595-short-standstill-missed.md)). The backlog is therefore of unknown contents whenever the ledger has changed its leader since the checkpoint. The chain that was only behind is mended, since the ledger dates each checkpoint.
 
 **Test.** `Sleeps.N3381_*` checks that there is no finding, and that a record covers the time.
+
+**Review of the proof,** by a second model. Accepted. An election loses an unknown time too, so the proof covers it. Only a chain with one tap left pays: taps are counted and not machines, so a server's own taps bear each other out.
+On the real programs the ledger's leader and the verifier were killed together, and paused together, and every deed was told. The other side of that count is [N4663](N4663-one-machine-bears-itself-out.md).

@@ -28,3 +28,6 @@ Keeping all records for 30 s had been tried before. It stops at 65,536, counts a
 So a held packet that leaves translated, and a forgery, leave the same logs. The first must not be `inject`, so both read `late_or_injected`, which is never clean and raises an incident. Where the function rewrites nothing, the verifier's own names decide.
 
 **Test.** `HeldPackets.N387_AForgeryIsToldFrom33s*` has a forgery on each side of the limit.
+
+**Review of the proof,** by a second model. Accepted. A NAT may choose any port, so no digest that the verifier has can tie its exit to an entry.
+The test did not check the doubt, and its early forgery came after only 12 s. It now has one after 32 s too, and demands a stray of unknown contents for each.

@@ -58,7 +58,7 @@ Not tried: to doubt only the two hops beside that tap, only in that backlog, and
 | A lone clock was compared with wall clocks. A slow one hid its standstill, and so did a late verdict ([P34](P34-late-verdict-hides-standstill.md)). | The ledger dates each checkpoint, and gives its age only if one leader's clock has run ever since. A lone clock must agree with that, within 0.5 s of trips. The comparison of wall clocks is deleted. | `Sleeps.N595_NorIfTheNewOwnersWallClockIsSlow`, `Sleeps.P34_*` |
 | A new owner compared the clocks only when a log started. If an instance was silent then, it never did. | It does so before its first step, also once a tap is given up. | `Instances.N595_*` |
 
-The ledger's age also shows a standstill that all the taps share. `ClockNote.N595_*` and `ClockSteps.N595_*` were written with the fix, and not seen to fail.
+The ledger's age also shows a standstill that all the taps share. `ClockNote.N595_*` and `ClockSteps.N595_*` were written with the fix. A second model saw each fail with its rule taken out.
 
 | Option for the ledger's clock | Verdict |
 |---|---|
@@ -68,3 +68,5 @@ The ledger's age also shows a standstill that all the taps share. `ClockNote.N59
 
 **What is left** is the limit that the requirements list: a standstill that fits in 10 ms, the round trips and the drift. For a lone clock the round trips include the checkpoint's way to the ledger.
 No real machine was paused or suspended.
+
+A handoff could still lose the doubt of a sleep: [N4660](N4660-sleep-forgotten-at-a-handoff.md).

@@ -21,3 +21,5 @@ What it still excuses is a packet that vanishes on the link to its stage, from 0
 **Cost.** A chain that moves is up to 7 s behind while one of its instances has not heard.
 
 **Test.** `Instances.P25_ANewOwnerWaits*` failed without the wait. The trial of `Instances.P25_OneThatJoins*` showed those lost findings before the fix. `Uplink.TapsThatExpectNewsDoNotWait*` has the tap's part.
+
+**Review,** by a second model. On the real programs of a later build the tester's script told every drop in its six clusters. What a joining instance still excuses is [N4664](N4664-joiner-excuses-its-link.md).

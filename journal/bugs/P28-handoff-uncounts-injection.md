@@ -17,6 +17,6 @@ The benchmark had two faults of its own. It counted a policy drop when the firew
 **Runs,** by a developer (a model), on four shared cores, with `--seconds 16 --disturb-after 8`. The case above had no changed verdict and no untrue chain, with two seeds.
 With `--flows 100000 --rate 200000`, two seeds had none changed, but one and three untrue chains, also with no fault. Each lacked one policy drop, and had one block of unknown contents.
 That was a third fault of the benchmark. A quiet chain's lone blocked packet reads `function_silent`, which is true. With that allowed for, neither seed had an untrue chain.
-Repeats showed [N4301](N4301-failover-bench-unknown-blocks-vary.md). Up to 55 blocks were `intact` after a handoff that were clean without one. The full size was not run here.
+Repeats showed [N4301](N4301-failover-bench-unknown-blocks-vary.md). Up to 55 blocks were `intact` after a handoff that were clean without one. That is [N4661](N4661-replay-forgets-the-paths-model.md). The full size was not run here.
 
 **Test.** `Excuses.AMoveWithManyBlockedPacketsChangesNoLaterFinding` failed without the fix. `Excuses.ABlockedPacketThatIsOnlyInAFilter*` guards what the filter must still doubt, and passes either way.

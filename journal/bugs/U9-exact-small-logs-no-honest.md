@@ -37,3 +37,6 @@ That is within its permission, and every packet then leaves in order. A function
 The fault was the manual's, which promised 400 ms there. It now says that only the 3 s hold at a function with `may_send` alone. No code changed.
 
 **Test.** `Firewall.U9_*` has a packet on each side of 3 s.
+
+**Review of the proof,** by a second model. Accepted. With repeated overtakers the logs are those of an honest function that sends early copies, so no rule can bind a function that wants to hold a packet.
+A slow function that repeats nothing could in theory be told, and is not. Its packets all arrive, unchanged, within the 3 s that the manual now states.
