@@ -8,21 +8,24 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 
 ## Tenants' packets are harmed
 
-- [N2180](bugs/N2180-short-merged-frame-is-lost.md): If neither its sender's SYN nor the link that it came by shows the sender's MTU, an inline tagger leaves a merged TCP frame of 1,451 to 1,500 bytes uncut, so that a later link loses it.
 - [N2323](bugs/N2323-release-overflows-short-shaper.md): The end of a hold can overflow a short queue or a policer that the tagger cannot see, as on another host, so packets are lost and the function is accused.
 - [U23](bugs/U23-busy-kernel-tagger-adds-6.md): A busy kernel tagger adds 6.7 to 8.6 ms at p99 against a max_delay of 3, and a shared train holds other tenants' packets, even with carries = "none".
 
 ## Tampering reads clean, or gets no finding
 
 - [N4150](bugs/N4150-count-misses-some-drops.md): While a chain is only counted, some single deeds get no finding.
+- [N4607](bugs/N4607-brief-filter-on-a-card.md): On a card, frames get past a tap unnoticed behind a filter that is gone before the tap looks.
 
 ## Security
 
 - [K83](bugs/K83-held-frames-seen-twice.md): From Linux 6.4 a frame held at tx skips the next interface's generic XDP filter, and a hook that is added during a spell misses held frames.
+- [N4605](bugs/N4605-name-alone-may-still-leak.md): A point that is only a name can still take a stranger's interface.
 
 ## Other wrong answers
 
 - [N4250](bugs/N4250-frame-for-another-stage.md): A frame that its sender addresses past the next stage can still get a finding on a link.
+- [N4606](bugs/N4606-port-changes-before-it-is-seen.md): A port whose name or address changes before the tap has seen it reads absent while it lives.
+- [N4663](bugs/N4663-one-machine-bears-itself-out.md): If a chain's only surviving taps share a machine that stands still while the verifier and the ledger's leader both change, what they miss can read `drop`.
 
 ## Crashes and hangs
 
@@ -65,7 +68,9 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 - [N3380](bugs/N3380-reload-loses-left-chains-log.md): A reload of a witness that was taken out of a chain loses its unread log, so tampering in that backlog gets no finding.
 - [N4151](bugs/N4151-tight-chain-stays-counted.md): A busy chain whose share of `memory_mib` fits its steady load, but no replay, stays counted after one burst.
 - [N4300](bugs/N4300-deed-beside-overflow-only-doubted.md): In a few simulated seeds in 100,000, a deed beside a tap's overflow is only doubted, where the audit wants a finding.
-- [N4301](bugs/N4301-failover-bench-unknown-blocks-vary.md): In `bench failover` on busy cores, one or two blocks of 1.8 million are of unknown contents in one run and not in another.
+- [N4661](bugs/N4661-replay-forgets-the-paths-model.md): After a handoff up to 3 blocks in 100,000 are only intact that would have been clean, so `bench failover` exits 1.
+- [N4662](bugs/N4662-flagged-frame-seen-out-of-order.md): A link's change to a packet's envelope can make a second of the next, honest function's blocks `unchecked_change`.
+- [N4664](bugs/N4664-joiner-excuses-its-link.md): From an instance's listing until its tap is found up, a drop on the link to its stage is only doubted, though the packet was bound for another instance.
 - [U7](bugs/U7-move-trimmed-checkpoint-excuses-injections.md): A function that may hold very many packets can inject with only a doubt for 30 s, after a move or a new key.
 - [U11](bugs/U11-capture-files-fewer-deeds-among.md): In capture files, fewer deeds among a NAT's lookalikes are found than at 207f277: 109, from 138.
 - [U34](bugs/U34-lone-chain-never-clean-beside.md): A lone chain is never clean beside Cilium, nftables ingress, RPS, generic XDP or a switch in user space, or under about 25 packets/s.
