@@ -268,9 +268,12 @@ TEST_F(PortsTest, N4602_APortThatLivesOnInAnotherNamespaceIsBlind) {
   boot(kGuest);
   put_port();
   await_audit();
-  // The pair goes with that namespace, soon after the shell.
-  OwnNetwork::run(
-      "unshare --net sh -c 'nsenter --net=/proc/$PPID/ns/net ip link set dev vm netns $$; exit $?'; exit $?");
+  io::Descriptor other(-1);
+  std::jthread([&] {
+    ASSERT_EQ(unshare(CLONE_NEWNET), 0);
+    other = io::Descriptor(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC));
+  }).join();
+  OwnNetwork::run(fmt::format("ip link set dev vm netns /proc/{}/fd/{}", getpid(), other.get()));
   EXPECT_EQ(state_of(0), pb::PortStates::BLIND);
 }
 
