@@ -25,3 +25,10 @@ With `reserved`, its last step no longer tries a name alone that is renamed and 
 **`lab/netns/watched.sh`. Accepted.** The wait that went demanded the blindness of P1. The frames that cross the new interface must still be `tap_blind`.
 
 **`tests/cli/openapi_check.py`. Accepted.** It only gains calls.
+
+## Seeing the new tests fail
+
+One build had 33 faults, each switched on by itself: a rule taken out of the control code, the gateway, `Bindings`, the watcher, or F80's guard. 32 made the test for that rule fail, and with none all passed.
+That covers every test in `tests/control/ports_test.cc`, both of F80 on Linux 6.1, the fixes of N4600 to N4604, and every `PortsTest` but those of P1 and P2, which their author had seen fail. `PointNumbersTest` was not tried.
+
+The other was the reviewer's own. `N4602_ARowThatChangesKeepsItsInterface` left the news of the rename unread, so another rule found the interface. It now reads the news first, and fails without its rule.

@@ -258,6 +258,7 @@ TEST_F(PortsTest, N4602_ARowThatChangesKeepsItsInterface) {
   boot(kGuest);
   put_port();
   rename("other");
+  drain();
   settings.mutable_ports(0)->add_macs("02:00:00:00:01:02");
   watcher->set_chain(settings);
   EXPECT_TRUE(logs_a_frame("other"));
