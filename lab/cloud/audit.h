@@ -12,7 +12,7 @@ struct CriticalIncident {
   std::string summary;
   Nanos first_time = 0;
   Nanos last_time = 0;
-  std::vector<Finding> findings;  // Only their kinds and connections.
+  std::vector<Finding> findings;  // Only their kinds and places.
 };
 
 struct Audit {
@@ -20,9 +20,10 @@ struct Audit {
   uint64_t unjudged = 0;  // Packets that no verdict counts.
   std::map<std::string, uint64_t> packets_by_outcome;
   uint64_t deeds = 0;
+  uint64_t deeds_as_sequels = 0;    // Told, but with no count of their own.
   std::vector<std::string> untold;  // Deeds with no finding. Those that nothing owns up to are `wrong` too.
   std::vector<std::string> wrong;
-  std::vector<std::string> incidents_without_deed;
+  std::vector<std::string> incidents_without_deed;  // Or that would have been raised without theirs.
 };
 
 // Holds a chain's whole list of verdicts, and its critical incidents, against the truth. These are wrong:

@@ -138,6 +138,7 @@ struct BenchCloud {
                         {"timely_coverage", static_cast<double>(found.timely) / std::max<double>(packets, 1)},
                         {"deeds", found.deeds},
                         {"deeds_told", found.deeds - found.untold.size()},
+                        {"deeds_told_as_sequels", found.deeds_as_sequels},
                         {"lost_or_copied_by_port_changes", seen.truth.harms.size() - found.deeds},
                         {"critical_incidents", seen.incidents.size()},
                         {"critical_incidents_without_deed", found.incidents_without_deed.size()},

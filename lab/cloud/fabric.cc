@@ -209,11 +209,11 @@ void Fabric::cross(Place place, Frame frame) {  // NOLINT(misc-no-recursion)
   if (deed->kind == Kind::kDrop) return packet.at.reset();
   if (deed->kind == Kind::kInject) {
     Packet forged = packet;
-    forged.touched = true;
+    forged.done = deed;
     pass_on(place, frame);
     return pass_on(place, make_frame(forged, place));
   }
-  packet.touched = true;
+  packet.done = deed;
   if (is_reroute) {
     address(frame, packet, Place::kLastLink);
     return deliver(frame);
@@ -239,7 +239,7 @@ void Fabric::deliver(const Frame& frame) {
   for (const Device* device : receivers_of(packet_of(frame))) {
     for (const Frame& arrived : transmit(*device, frame)) {
       Packet& packet = packet_of(arrived);
-      if (!std::exchange(packet.at, std::nullopt)) note_life(packet, Kind::kInject, Place::kLastLink);
+      if (!std::exchange(packet.at, std::nullopt)) note_copy(packet);
     }
   }
 }
@@ -258,9 +258,15 @@ std::vector<Frame> Fabric::transmit(const Device& device, const Frame& frame) co
   return read_frames(device.file.get());
 }
 
+// The copy of an altered or rerouted packet may be told as a second such.
+void Fabric::note_copy(const Packet& packet) {
+  note_life(packet, Kind::kInject, Place::kLastLink);
+  if (packet.done) note_life(packet, packet.done->kind, packet.done->place);
+}
+
 void Fabric::note_life(const Packet& packet, Kind kind, Place place) {
-  truth_.harms.push_back({packet.touched ? Harm::Cause::kSequel : Harm::Cause::kLife, kind, place,
-                          packet.connection, packet.sent});
+  truth_.harms.push_back(
+      {packet.done ? Harm::Cause::kSequel : Harm::Cause::kLife, kind, place, packet.connection, packet.sent});
 }
 
 }  // namespace cw::cloud

@@ -58,7 +58,7 @@ class Fabric {
     Nanos sent = 0;
     std::optional<Place> at = Place::kFirstLink;  // None once it has arrived, or a deed has dropped it.
     std::optional<Harm> planned;
-    bool touched = false;  // By a deed.
+    std::optional<Harm> done;
   };
 
   Fabric(uint64_t seed, double tampering, std::vector<Device> own, io::Descriptor socket);
@@ -74,6 +74,7 @@ class Fabric {
   std::vector<const Device*> receivers_of(const Packet& packet) const;
   std::vector<lab::Frame> transmit(const Device& device, const lab::Frame& frame) const;
   Packet& packet_of(const lab::Frame& frame);
+  void note_copy(const Packet& packet);
   void note_life(const Packet& packet, Kind kind, Place place);
 
   const double tampering_;

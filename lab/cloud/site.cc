@@ -75,9 +75,7 @@ CriticalIncident incident_from(const nlohmann::json& json) {
     for (const Kind kind : {Kind::kDrop, Kind::kModify, Kind::kInject, Kind::kReroute}) {
       if (each.value("kind", "") == name_of(kind)) finding.kind = kind;
     }
-    if (!each.contains("src_port")) continue;
-    finding.connection = lab::make_connection(packet::kUdp, each.value("src_ip", ""), each.at("src_port"),
-                                              each.value("dest_ip", ""), each.at("dest_port"));
+    finding.where = each.at("where");
   }
   return incident;
 }

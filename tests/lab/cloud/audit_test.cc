@@ -108,6 +108,25 @@ TEST_F(CloudAudit, TakesAnAlternativeButNoDeedTwice) {
   EXPECT_THAT(result().wrong, ElementsAre(HasSubstr("not done")));
 }
 
+TEST_F(CloudAudit, TakesASequelAndAModificationThatWasTwoDeeds) {
+  harmed().findings[0].sequels = std::exchange(harmed().findings[0].packets, 0);
+  EXPECT_THAT(result().untold, IsEmpty());
+  EXPECT_EQ(result().deeds_as_sequels, 1);
+
+  harmed().findings = {{.kind = Kind::kModify, .packets = 1, .where = "fw>exit", .connection = ends}};
+  truth.harms.push_back({Harm::Cause::kDeed, Kind::kInject, Place::kLastLink, ends, 5600 * kMillisecond});
+  EXPECT_THAT(result().wrong, IsEmpty());
+  EXPECT_THAT(result().untold, IsEmpty());
+}
+
+TEST_F(CloudAudit, ADeedHidesNoNeedlessAlarmInItsIncident) {
+  truth.harms.push_back({Harm::Cause::kLife, Kind::kDrop, Place::kLastLink, ends, 5600 * kMillisecond});
+  harmed().findings.push_back(harmed().findings[0]);
+  EXPECT_EQ(result().incidents_without_deed.size(), 1);
+  harmed().findings[1].switched = true;
+  EXPECT_THAT(result().incidents_without_deed, IsEmpty());
+}
+
 TEST_F(CloudAudit, FindsALostAndARepeatedVerdict) {
   list.erase(list.begin() + 8);
   EXPECT_THAT(result().wrong, ElementsAre(HasSubstr("out of sequence"), HasSubstr("900 packets of 1000")));
