@@ -31,12 +31,6 @@ bool may_be_of(const Finding& finding, const Harm& harm) {
   return finding.connection.value_or(harm.connection) == harm.connection;
 }
 
-std::string describe(const Harm& harm) {
-  return fmt::format("{} {} at {} ({}){}", format_time(harm.time), name_of(harm.kind),
-                     kPlaceNames.at(static_cast<size_t>(harm.place)), format_connection(harm.connection),
-                     harm.cause == Harm::Cause::kDeed ? "" : ", by a guest's stop or move");
-}
-
 // Pairs each packet of each finding with a harm of its own. The surest readings choose first.
 class Pairing {
  public:
@@ -213,6 +207,12 @@ class Auditor {
 };
 
 }  // namespace
+
+std::string describe(const Harm& harm) {
+  return fmt::format("{} {} at {} ({}){}", format_time(harm.time), name_of(harm.kind),
+                     kPlaceNames.at(static_cast<size_t>(harm.place)), format_connection(harm.connection),
+                     harm.cause == Harm::Cause::kDeed ? "" : ", by a guest's stop or move");
+}
 
 Audit audit(const Truth& truth, std::span<const lab::Heard> verdicts,
             std::span<const CriticalIncident> incidents) {

@@ -15,6 +15,8 @@ struct CriticalIncident {
   std::vector<Finding> findings;  // Only their kinds and places.
 };
 
+std::string describe(const Harm& harm);
+
 struct Audit {
   uint64_t timely = 0;    // Packets with a right `clean` or `tampered` verdict, in time.
   uint64_t unjudged = 0;  // Packets that no verdict counts.

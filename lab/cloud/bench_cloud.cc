@@ -1,5 +1,6 @@
 #include "lab/cloud/bench_cloud.h"
 
+#include <fstream>
 #include <future>
 #include <nlohmann/json.hpp>
 
@@ -160,6 +161,10 @@ struct BenchCloud {
     if (!site) return site.error();
     Seen seen;
     if (Status ran = live_and_read(**site, **fabric, seen); !ran) return ran.error();
+    if (!local.data_dir.empty()) {
+      std::ofstream log(std::filesystem::path(local.data_dir) / "deeds.log");
+      for (const Harm& harm : seen.truth.harms) log << describe(harm) << '\n';
+    }
     return report(seen);
   }
 };
