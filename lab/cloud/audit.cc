@@ -95,13 +95,16 @@ class Pairing {
   }
 
   // A drop and an injection of one connection at one place look like a modification.
-  void take_others(Claim& claim) {
-    for (const Alternative& other : claim.finding->others) take(claim, other, kDating);
-    if (claim.finding->kind != Kind::kModify) return;
+  void take_as_two(Claim& claim) {
     const std::vector drops = candidates(claim, {Kind::kDrop, claim.finding->where}, kDating);
     const std::vector extras = candidates(claim, {Kind::kInject, claim.finding->where}, kDating);
     for (size_t i = 0; i < std::min(drops.size(), extras.size()); ++i, --claim.unpaired)
       told_by_[drops[i]] = told_by_[extras[i]] = {claim.finding, claim.is_sequel};
+  }
+
+  void take_others(Claim& claim) {
+    if (claim.finding->kind == Kind::kModify) take_as_two(claim);
+    for (const Alternative& other : claim.finding->others) take(claim, other, kDating);
   }
 
   const std::vector<Harm>& harms_;
