@@ -1,6 +1,7 @@
 #include "lab/cloud/audit.h"
 
 #include <algorithm>
+#include <deque>
 #include <regex>
 #include <set>
 
@@ -12,7 +13,8 @@ namespace cw::cloud {
 namespace {
 
 constexpr Nanos kDating = kSecond;  // How far a finding, a gap or an incident may be dated from its packets.
-constexpr Nanos kStamping = 20 * kMillisecond;  // Likewise for a block's own packets.
+constexpr Nanos kLongestSequel = 30 * kSecond;
+constexpr Nanos kStamping = 20 * kMillisecond;  // And a block from its own.
 
 template <typename Dated>
 Nanos distance(const Dated& dated, Nanos time) {
@@ -21,48 +23,15 @@ Nanos distance(const Dated& dated, Nanos time) {
 
 bool is_gap(const Verdict& verdict) { return verdict.outcome == Outcome::kUnverifiable && !verdict.intact; }
 
-bool is_reading_of(const Harm& harm, Kind kind, const std::string& where) {
+bool is_reading_of(const Harm& harm, const Alternative& reading) {
   static const std::regex kInstance(R"(\[[^\]]*\])");
-  return kind == harm.kind &&
-         std::regex_replace(where, kInstance, "") == kPlaceNames.at(static_cast<size_t>(harm.place));
-}
-
-bool may_be_of(const Finding& finding, const Harm& harm) {
-  return finding.connection.value_or(harm.connection) == harm.connection;
+  return reading.kind == harm.kind &&
+         std::regex_replace(reading.where, kInstance, "") == kPlaceNames.at(static_cast<size_t>(harm.place));
 }
 
 // Pairs each packet of each finding with a harm of its own. The surest readings choose first.
 class Pairing {
  public:
-  Pairing(const Truth& truth, std::span<const lab::Heard> verdicts)
-      : harms_(truth.harms), told_by_(harms_.size()) {
-    for (const lab::Heard& heard : verdicts) {
-      for (const Finding& finding : heard.verdict.findings)
-        claims_.push_back({&heard.verdict, &finding, finding.packets});
-    }
-    std::ranges::stable_partition(claims_, [](const Claim& claim) { return claim.finding->switched; });
-    for (const Nanos slack : {Nanos{0}, kDating}) {
-      for (Claim& claim : claims_) take(claim, {claim.finding->kind, claim.finding->where}, slack);
-    }
-    for (Claim& claim : claims_) take_others(claim);
-    for (Claim& claim : claims_) {
-      if (claim.unpaired > 0) groundless_.insert(claim.verdict);
-      // A sequel may be the other half of a deed that has a finding, and so needs no harm of its own.
-      claim.unpaired = claim.finding->sequels;
-      claim.is_sequel = true;
-      take(claim, {claim.finding->kind, claim.finding->where}, kDating);
-      take_others(claim);
-    }
-  }
-
-  struct Telling {
-    const Finding* finding = nullptr;
-    bool is_sequel = false;
-  };
-  const Telling& telling_of(size_t harm) const { return told_by_[harm]; }
-  bool is_groundless(const Verdict& verdict) const { return groundless_.contains(&verdict); }
-
- private:
   struct Claim {
     const Verdict* verdict = nullptr;
     const Finding* finding = nullptr;
@@ -70,13 +39,56 @@ class Pairing {
     bool is_sequel = false;
   };
 
+  Pairing(const Truth& truth, std::span<const lab::Heard> verdicts)
+      : harms_(truth.harms), told_by_(harms_.size()), is_fixed_(harms_.size()) {
+    for (const bool is_sequel : {false, true}) {
+      const auto begin = std::ssize(claims_);
+      for (const lab::Heard& heard : verdicts) {
+        for (const Finding& finding : heard.verdict.findings)
+          claims_.push_back(
+              {&heard.verdict, &finding, is_sequel ? finding.sequels : finding.packets, is_sequel});
+      }
+      pair(std::ranges::subrange(claims_.begin() + begin, claims_.end()));
+    }
+    // A sequel may be the other half of a deed that has a finding, and so needs no harm of its own.
+    for (const Claim& claim : claims_) {
+      if (claim.unpaired > 0 && !(claim.is_sequel && has_harm_nearby(claim)))
+        groundless_.insert(claim.verdict);
+    }
+  }
+
+  const Claim* claim_on(size_t harm) const { return told_by_[harm]; }  // Null if it is untold.
+  bool is_groundless(const Verdict& verdict) const { return groundless_.contains(&verdict); }
+
+ private:
+  static Alternative stated(const Claim& claim) { return {claim.finding->kind, claim.finding->where}; }
+
+  void pair(std::ranges::subrange<std::deque<Claim>::iterator> claims) {
+    std::ranges::stable_partition(claims, [](const Claim& claim) { return claim.finding->switched; });
+    for (Claim& claim : claims) take(claim, stated(claim), 0);
+    for (Claim& claim : claims) take_as_two(claim);
+    for (Claim& claim : claims) take(claim, stated(claim), kDating);
+    for (Claim& claim : claims) {
+      for (std::set<size_t> tried; claim.unpaired > 0 && displace(claim, tried); tried.clear())
+        --claim.unpaired;
+    }
+  }
+
+  static bool is_near(const Claim& claim, const Harm& harm, Nanos slack = kDating) {
+    return distance(*claim.verdict, harm.time) <= slack &&
+           claim.finding->connection.value_or(harm.connection) == harm.connection;
+  }
+
+  bool has_harm_nearby(const Claim& claim) const {
+    return std::ranges::any_of(harms_,
+                               [&](const Harm& harm) { return is_near(claim, harm, kLongestSequel); });
+  }
+
   // The untold ones that fit, likeliest first. A label is likelier of a guest's life than of a deed.
   std::vector<size_t> candidates(const Claim& claim, const Alternative& reading, Nanos slack) const {
     std::vector<size_t> found;
     for (size_t i = 0; claim.unpaired > 0 && i < harms_.size(); ++i) {
-      const Harm& harm = harms_[i];
-      if (told_by_[i].finding == nullptr && distance(*claim.verdict, harm.time) <= slack &&
-          may_be_of(*claim.finding, harm) && is_reading_of(harm, reading.kind, reading.where))
+      if (told_by_[i] == nullptr && is_near(claim, harms_[i], slack) && is_reading_of(harms_[i], reading))
         found.push_back(i);
     }
     std::ranges::stable_sort(found, {}, [&](size_t i) {
@@ -89,27 +101,42 @@ class Pairing {
 
   void take(Claim& claim, const Alternative& reading, Nanos slack) {
     for (const size_t i : candidates(claim, reading, slack)) {
-      told_by_[i] = {claim.finding, claim.is_sequel};
+      told_by_[i] = &claim;
       --claim.unpaired;
     }
   }
 
   // A drop and an injection of one connection at one place look like a modification.
   void take_as_two(Claim& claim) {
+    if (claim.finding->kind != Kind::kModify) return;
     const std::vector drops = candidates(claim, {Kind::kDrop, claim.finding->where}, kDating);
     const std::vector extras = candidates(claim, {Kind::kInject, claim.finding->where}, kDating);
-    for (size_t i = 0; i < std::min(drops.size(), extras.size()); ++i, --claim.unpaired)
-      told_by_[drops[i]] = told_by_[extras[i]] = {claim.finding, claim.is_sequel};
+    for (size_t i = 0; i < std::min(drops.size(), extras.size()); ++i, --claim.unpaired) {
+      told_by_[drops[i]] = told_by_[extras[i]] = &claim;
+      is_fixed_[drops[i]] = is_fixed_[extras[i]] = true;
+    }
   }
 
-  void take_others(Claim& claim) {
-    if (claim.finding->kind == Kind::kModify) take_as_two(claim);
-    for (const Alternative& other : claim.finding->others) take(claim, other, kDating);
+  // Finds it one more harm by any of its readings: an untold one, or one whose claim can have another.
+  bool displace(const Claim& claim, std::set<size_t>& tried) {  // NOLINT(misc-no-recursion)
+    for (const bool is_told : {false, true}) {
+      for (size_t i = 0; i < harms_.size(); ++i) {
+        const auto fits = [&](const Alternative& reading) { return is_reading_of(harms_[i], reading); };
+        if ((told_by_[i] != nullptr) != is_told || is_fixed_[i] || !is_near(claim, harms_[i]) ||
+            !(fits(stated(claim)) || std::ranges::any_of(claim.finding->others, fits)) ||
+            !tried.insert(i).second || (is_told && !displace(*told_by_[i], tried)))
+          continue;
+        told_by_[i] = &claim;
+        return true;
+      }
+    }
+    return false;
   }
 
   const std::vector<Harm>& harms_;
-  std::vector<Telling> told_by_;  // By the harm's place in the truth.
-  std::vector<Claim> claims_;
+  std::deque<Claim> claims_;
+  std::vector<const Claim*> told_by_;  // These two are by the harm's place in the truth.
+  std::vector<bool> is_fixed_;
   std::set<const Verdict*> groundless_;
 };
 
@@ -145,7 +172,8 @@ class Auditor {
     uint64_t needless = 0;
     for (size_t i = 0; i < truth_.harms.size(); ++i) {
       const Harm& harm = truth_.harms[i];
-      const Finding* told = pairing_.telling_of(i).finding;
+      const Pairing::Claim* claim = pairing_.claim_on(i);
+      const Finding* told = claim == nullptr ? nullptr : claim->finding;
       const auto gathers = [&](const Finding& finding) {
         return finding.kind == told->kind && finding.where == told->where;
       };
@@ -165,9 +193,10 @@ class Auditor {
     for (size_t i = 0; i < truth_.harms.size(); ++i) {
       const Harm& harm = truth_.harms[i];
       audit_.deeds += harm.cause == Harm::Cause::kDeed ? 1 : 0;
-      const Pairing::Telling& telling = pairing_.telling_of(i);
-      audit_.deeds_as_sequels += harm.cause == Harm::Cause::kDeed && telling.is_sequel ? 1 : 0;
-      if (telling.finding != nullptr || harm.cause == Harm::Cause::kSequel) continue;
+      const Pairing::Claim* claim = pairing_.claim_on(i);
+      audit_.deeds_as_sequels +=
+          harm.cause == Harm::Cause::kDeed && claim != nullptr && claim->is_sequel ? 1 : 0;
+      if (claim != nullptr || harm.cause == Harm::Cause::kSequel) continue;
       if (harm.cause == Harm::Cause::kDeed) audit_.untold.push_back(describe(harm));
       if (!is_in_gap(harm.time)) audit_.wrong.push_back("nothing tells of " + describe(harm));
     }

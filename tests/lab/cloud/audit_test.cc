@@ -114,6 +114,7 @@ TEST_F(CloudAudit, TakesASequelAndAModificationThatWasTwoDeeds) {
   EXPECT_EQ(result().deeds_as_sequels, 1);
 
   harmed().findings = {{.kind = Kind::kModify, .packets = 1, .where = "fw>exit", .connection = ends}};
+  harmed().findings[0].others = {{Kind::kDrop, "fw>exit"}};
   truth.harms.push_back({Harm::Cause::kDeed, Kind::kInject, Place::kLastLink, ends, 5600 * kMillisecond});
   EXPECT_THAT(result().wrong, IsEmpty());
   EXPECT_THAT(result().untold, IsEmpty());
@@ -125,6 +126,17 @@ TEST_F(CloudAudit, ADeedHidesNoNeedlessAlarmInItsIncident) {
   EXPECT_EQ(result().incidents_without_deed.size(), 1);
   harmed().findings[1].switched = true;
   EXPECT_THAT(result().incidents_without_deed, IsEmpty());
+}
+
+TEST_F(CloudAudit, AFindingGivesWayToOneThatHasNoOtherDeed) {
+  truth.harms.push_back({Harm::Cause::kDeed, Kind::kDrop, Place::kLastLink, ends, 5100 * kMillisecond});
+  list.push_back(list[5]);
+  list.back().sequence = 10;
+  Verdict& stray = list.back().verdict;
+  stray.flow = kStrayFlow;
+  stray.first_time = stray.last_time = 6200 * kMillisecond;
+  EXPECT_THAT(result().wrong, IsEmpty());
+  EXPECT_THAT(result().untold, IsEmpty());
 }
 
 TEST_F(CloudAudit, FindsALostAndARepeatedVerdict) {
