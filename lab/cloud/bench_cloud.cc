@@ -77,6 +77,7 @@ struct BenchCloud {
     auto complaints = std::async(std::launch::async, watch_status, std::cref(site), start + length);
     std::deque<Orchestrator> workers;
     std::vector<std::future<Status>> jobs;
+    jobs.reserve(kWorkers + 1);
     for (uint32_t number = 0; number < kWorkers; ++number) {
       jobs.push_back(std::async(std::launch::async, &Orchestrator::run,
                                 &workers.emplace_back(site, fabric, number, seed), start + length));

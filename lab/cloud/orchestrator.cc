@@ -42,7 +42,7 @@ Status Orchestrator::change_one() {
   const uint64_t choice = random_.below(3);
   if (choice == 0) {
     if (chosen->running) stop(*chosen);
-    const Guest gone = *chosen;
+    const Guest gone = std::move(*chosen);
     guests_.erase(chosen);
     return count("go", unbind(gone.number, gone.binding));
   }

@@ -174,6 +174,7 @@ Result<std::vector<CriticalIncident>> Site::critical_incidents() const {
     after = "&cursor=" + http::escape(page.at("cursor").get<std::string>());
   }
   std::vector<CriticalIncident> all;
+  all.reserve(by_id.size());
   for (auto& [id, incident] : by_id) all.push_back(std::move(incident));
   return all;
 }
