@@ -42,6 +42,12 @@ class Core::State::Sieve {
     }
   };
 
+  // Packets that passed a hop together.
+  struct Passage {
+    Band entries;
+    Band exits;
+  };
+
   // From this place in a log's parcels on, its sightings are of consecutive packets, or all of none.
   struct Stretch {
     uint32_t at = 0;
@@ -87,8 +93,9 @@ class Core::State::Sieve {
   void begin(Source tagger, const Log& log, std::vector<Stretch>& stretches);
   void begin_hop(int hop);
   void follow(Source source, const Log& log, std::vector<Stretch>& stretches);
+  void keep_overtakers();
   void overtake(Few<Way>& ways, const Band& entries, const Band& exits);
-  void keep(const Way& way);
+  void note(const Way& way);
   void keep_recalled(int hop, const Counter& counter);
 
   bool prepare(Nanos through, bool is_busy);
@@ -115,6 +122,8 @@ class Core::State::Sieve {
   Bits early_;   // In a shadow: they passed some point by `after_`, so they are doubted or else kept.
   std::vector<uint8_t> doubted_by_;  // In a shadow: each packet's first hop to doubt it, or kOdd.
   std::array<std::vector<Band>, kMostHops> inside_;
+  std::vector<Passage> passages_;  // In the order of the logs that have their exits.
+  std::vector<Index> overtakers_;
   bool has_looked_up_ = false;   // All are looked up among the twins, by their names at the hop at hand.
   bool has_filtered_ = false;    // The sifted ones are among the twins, likewise.
   std::vector<uint64_t> slots_;  // With open addressing.

@@ -190,7 +190,6 @@ void Core::State::Sieve::follow(Source source, const Log& log, std::vector<Stret
   const std::vector<Band>& inside = inside_[hop];
   auto next_band = inside.begin();
   Band entries;  // Those that would come out next, if all kept their order.
-  Few<Way> ways;
   Index before = 0;
   Index last_due = 0;
   uint32_t at = 0;
@@ -224,7 +223,7 @@ void Core::State::Sieve::follow(Source source, const Log& log, std::vector<Stret
       if (is_renamed || (rewrites_ && !parcel.full.empty())) claim_names(band);
       if (passes) {
         passed_.set(index, index + band.count);
-        overtake(ways, entries, band);
+        passages_.push_back({entries, band});
         arrive(band);
         entries = entries.after(band.count);
       } else {
@@ -246,8 +245,20 @@ void Core::State::Sieve::follow(Source source, const Log& log, std::vector<Stret
     if (end < parcel.end()) break;
   }
   stretches.push_back({at, 0});
-  for (const Way& way : ways) keep(way);
   if (counter.may_drop() || !state_->chain_[hop].legs.empty()) kept_.set(last_due);
+}
+
+// A packet that is kept already may be a copy, which overtakes nothing. So it takes no other's place here.
+void Core::State::Sieve::keep_overtakers() {
+  overtakers_.clear();
+  Few<Way> ways;
+  for (auto passage = passages_.begin(); passage != passages_.end(); ++passage) {
+    overtake(ways, passage->entries, passage->exits);
+    if (passage + 1 != passages_.end() && passage[1].exits.source == passage->exits.source) continue;
+    for (const Way& way : ways) note(way);
+    ways.clear();
+  }
+  for (const Index index : overtakers_) kept_.set(index);
 }
 
 // Only those that are the newest at the end of a tick set a limit.
@@ -259,17 +270,17 @@ void Core::State::Sieve::overtake(Few<Way>& ways, const Band& entries, const Ban
   const Nanos latest = entries.parcel->lo(entries.at + exits.count - 1);
   for (uint32_t each = 0; each < exits.count && latest > way->newest[0].first; ++each) {
     const Nanos entered = entries.parcel->lo(entries.at + each);
-    if (entered <= way->newest[0].first) continue;
+    if (entered <= way->newest[0].first || kept_.has(exits.first + each)) continue;
     const Nanos tick = (exits.parcel->hi(exits.at + each) - state_->now - 1) / kTick;
-    if (std::exchange(way->tick, tick) != tick) keep(*way);
+    if (std::exchange(way->tick, tick) != tick) note(*way);
     way->newest[0] = {entered, exits.first + each};
     for (size_t at = 0; at + 1 < way->newest.size() && way->newest[at] > way->newest[at + 1]; ++at)
       std::swap(way->newest[at], way->newest[at + 1]);
   }
 }
 
-void Core::State::Sieve::keep(const Way& way) {
-  for (const auto& [entered, index] : way.newest) kept_.set(index);
+void Core::State::Sieve::note(const Way& way) {
+  for (const auto& [entered, index] : way.newest) overtakers_.push_back(index);
 }
 
 // Short lists are left to spoil_known().

@@ -168,7 +168,7 @@ TEST_F(Junk, H901_HidesNoDropThoughItOutgrowsTheVerifier) {
 }
 
 TEST_F(Junk, H902_IsToldThoughItsBacklogIsSkipped) {
-  service().limit_memory(32 << 20);
+  service().limit_memory(12 << 20);
   flood(200, 2 * kSecond);
   EXPECT_THAT(chain_.findings(),
               ElementsAre(Pair("inject ids>dpi", testing::AllOf(testing::Gt(0), testing::Le(junk_)))));
