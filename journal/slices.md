@@ -42,7 +42,7 @@ Two steps do not show in this bench. A replay that reaches back one run further 
 | `has_family` was not saved. | Sightings ahead of the present now reach functions that rewrite. | It is. |
 | The pool got up to 64 turns a thread. | At one tenant's limit idle threads used them up, and jobs waited for the main thread again. | A thread that ends a job gives the next turn. |
 
-These came from reading. The first three have tests that were written with the mend; the next three have none of their own.
+These came from reading. The first six have tests, which [a third model](test-reviews-slices.md) mended or added.
 
 Two bugs were older than the trial, which only moved the timing. Its one failing test was [N4100](bugs/N4100-wide-bounds-lose-a-name.md).
 It also found that leaving out the fetch after a gap accused falsely, and concluded that the fetch is needed for more than speed. With no such fetch 1 of 2,500 stories did accuse, and the cause was [N4101](bugs/N4101-unadmitted-gap-ends-too-soon.md).
@@ -62,7 +62,33 @@ With that mended none of 3,000 others did. We did not have the trial's own seed.
 The sieve asserts that each sifted packet left every hop that it entered exactly once. `Recovery.TellsTheCoreTheSameInBriefAsInFull`, `Untie.*` and `Sieve.*` hold the fast paths to the plain ones.
 
 - `Histories.SiftedAsIfBusy` held on 60,000 more seeds, and `simulate` on 1,050.
-- On 12,000 more seeds the sieve vouched for no harmed packet, but a finding differed from counting's in 4, and in 5 when it also sifted in shadows. We read the 4. In two, another of several packets lost at a NAT was paired with an altered one, and a late arrival's sequel differed with it.
-  In two, another copy was named, in a finding that is not sure. Each hop had as many findings. We did not trace what tips the choice.
+- On 12,000 more seeds a finding differed from counting's in 4, and in 5 or 6 when it also sifted in shadows. The next section traces them.
 - In a shadow a stranger stops the vouching only from the next sifting on. That was so in long shadows, and now is in short ones. It lies within rule 5's stated limit.
 - The trial patches together once gave one wrong verdict on a busy server, whose kind was not kept. **It was not reproduced:** 25 runs of `bench cluster --attach kernel --servers 1 --rate 150000` on four shared cores had none.
+
+## What a third model found
+
+**Where the sieve differed from counting.** We printed each hop's limits in each tick on both sides, and compared them. The nine differences, ten in our run, were in six histories. Two more came up in 24,000 seeds.
+
+| Seeds | Cause | Wrong? |
+|---|---|---|
+| 2255, 3053, 5921, 7185, 12785 | Copies took the overtakers' places. | Yes: [N4750](bugs/N4750-copies-take-an-overtakers-place.md). In 5921 a drop went untold. |
+| 9479, 17967 | A shadow's row of 16 is made of counted packets, so it ended later. That doubted the packet before its finding could name it. | No. The finding is the same, and the packet is doubted. We traced 9479; 17967 has the same form. |
+| 17469 | A link held a packet and sent a copy in its place at once. Counting doubted it only because an unrelated stranger had just renewed a shadow. | No. No log shows such a swap. |
+
+With N4750 mended, 24,000 seeds had no other difference in a finding, in shadows or out of them.
+
+**Tampering, a fault and a change at once,** in simulated time and at rates that take the shared filter. To see whether a failure came with the sieve, we ran its seed again with the sieve off. We did not run them on ee3e5331.
+
+| Stories | What held |
+|---|---|
+| 211 of `BusyTroubles`: 9,000 to 20,000 packets/s with all kinds of deed, copies and a NAT; a tap dies, pauses or misses packets; up to four crashes; a new key | No false `clean`, and no false finding. |
+| 258 of the stock firewall at 11,000 packets/s, with lookalikes and each set of permissions; one deed or none; a tap dies; up to three crashes; a new key or new permissions | No harmed block was vouched for. No false finding without `normalize`. With it there were some, also with the sieve off: [N4751](bugs/N4751-busy-normalizer-that-rejects-is-accused.md) is open. |
+
+The audit objected to four of the 211:
+
+- In 33 a flow's first block was mixed, and the audit took it for the pool's. The verdicts were there.
+- In 49 three injections read `tap_blind`, also with the sieve off. A tap had paused for 2.9 s in a key's overlap, and the verifier crashed. It looks like a start with no saved core, which we did not confirm.
+- In 214 and 257 three blocks with honest copies read `identical_copies`, and not with the sieve off. We think that a checkpoint's filter recalled their twins for its full 3 s.
+
+**From reading.** A list excuses one replay of a packet that passed in a shadow, and the shared filter any number, for about 0.8 s after it. Each reads `unverifiable`.

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "decide/core.h"
+#include "tests/decide/random.h"
 
 namespace cw::decide {
 namespace {
@@ -11,6 +12,7 @@ class BusyShadow : public testing::TestWithParam<size_t> {
  protected:
   static constexpr Nanos kBack = kSecond;
   static constexpr Nanos kApart = 10 * kMicrosecond;
+  static constexpr Nanos kSifted = kBack + 2 * kSecond + kTick / 2;  // The last of each tick are counted.
 
   BusyShadow() {
     for (const uint8_t point : {0, 1})
@@ -50,7 +52,7 @@ class BusyShadow : public testing::TestWithParam<size_t> {
 INSTANTIATE_TEST_SUITE_P(WithNamesOrFilters, BusyShadow, testing::Values(400'000, 20'000));
 
 TEST_P(BusyShadow, H907_APacketThatFollowsItsUnloggedTwinIsNotAccused) {
-  run_to(kBack + 3200 * kMillisecond, kBack + 2 * kSecond);
+  run_to(kBack + 3200 * kMillisecond, kSifted);
   run_to(kBack + 4 * kSecond);
   EXPECT_THAT(out_.findings, testing::IsEmpty());
   EXPECT_THAT(out_.sequels, testing::IsEmpty());
@@ -66,7 +68,7 @@ TEST_P(BusyShadow, H907_AnInjectionJustAfterItIsTold) {
 TEST_P(BusyShadow, ANextOwnerKnowsWhatPassedInIt) {
   run_to(kBack + 3100 * kMillisecond);
   move();
-  run_to(kBack + 3200 * kMillisecond, kBack + 2 * kSecond);
+  run_to(kBack + 3200 * kMillisecond, kSifted);
   for (Nanos never_sent = 1; never_sent <= 4; ++never_sent) run_to(now_ + kTick, never_sent);
   run_to(kBack + 4 * kSecond);
   EXPECT_THAT(out_.excused, testing::SizeIs(1));
@@ -74,9 +76,75 @@ TEST_P(BusyShadow, ANextOwnerKnowsWhatPassedInIt) {
 }
 
 TEST_P(BusyShadow, AReplayIsToldOnceItsPacketsAreOverdue) {
-  run_to(kBack + 4100 * kMillisecond, kBack + 2900 * kMillisecond);
+  run_to(kBack + 4100 * kMillisecond, kSifted + 900 * kMillisecond);
   run_to(kBack + 5 * kSecond);
   EXPECT_THAT(out_.findings, testing::ElementsAre(testing::Field(&Finding::kind, Kind::kInject)));
+}
+
+// A filter cannot be renamed, and would then excuse anything.
+TEST_P(BusyShadow, ANewKeyExcusesNoInjectionThatItsListsCanTell) {
+  core_.expect_rename([](uint64_t name) { return name; });
+  run_to(kBack + 3100 * kMillisecond);
+  core_.rename([](Names&) {});
+  run_to(kBack + 3200 * kMillisecond, 1);
+  run_to(kBack + 4 * kSecond);
+  const bool has_room = GetParam() == Caps().inside;
+  EXPECT_THAT(out_.findings, testing::SizeIs(has_room ? 1 : 0));
+  EXPECT_THAT(out_.excused, testing::SizeIs(has_room ? 0 : 1));
+}
+
+// A link, a function that gives each packet another digest, and a link.
+class BusyNat : public testing::Test {
+ protected:
+  static Chain shape() { return plain_chain(std::array{Rules{.rewrites = true}}); }
+
+  static Sighting seen(uint8_t point, Nanos sent, Nanos time) {
+    return {{test::mix(sent, point / 2), test::mix(sent, 2)}, time, time};
+  }
+
+  Core core_{shape(), 0};
+  Output out_;
+};
+
+TEST_F(BusyNat, EachHopKnowsAnUnloggedTwinByItsOwnName) {
+  constexpr Nanos kApart = 40 * kMicrosecond;
+  for (uint8_t point = 0; point < 4; ++point) core_.add({.source = {point}, .from = 1, .to = kSecond});
+  for (Nanos end = kSecond + kTick; end <= 5 * kSecond; end += kTick) {
+    for (uint8_t point = 0; point < 4; ++point) {
+      std::vector<Sighting> sightings;
+      for (Nanos time = end - kTick + kApart; time <= end; time += kApart)
+        sightings.push_back(seen(point, time, time));
+      // Just after the shadow, each hop lets out a packet that seemed to have passed in it.
+      for (uint8_t hop = 0; hop < point && end == 4200 * kMillisecond; ++hop)
+        sightings.push_back(seen(point, 3 * kSecond + hop * kApart, end));
+      core_.add({point}, sightings);
+      core_.reach({point}, end);
+    }
+    core_.advance(out_, 1);
+  }
+  EXPECT_THAT(out_.findings, testing::IsEmpty());
+  EXPECT_THAT(out_.sequels, testing::IsEmpty());
+  EXPECT_THAT(out_.excused, testing::SizeIs(3));
+}
+
+// The witness gives one packet no family, so the function must count it by its digest.
+TEST_F(BusyNat, ANextOwnerKnowsWhichPacketsAheadOfItsPresentHaveNoFamily) {
+  constexpr Nanos kFirst = kTick + kMillisecond;
+  for (uint8_t point = 0; point < 4; ++point) {
+    std::vector<Sighting> sightings{{{1, test::mix(point)}, kFirst, kFirst}};
+    sightings[0].has_family = false;
+    for (Nanos time = kFirst + 1; time < kFirst + 20; ++time) sightings.push_back(seen(point, time, time));
+    core_.add({point}, sightings);
+    core_.reach({point}, 2 * kFirst - kTick);
+  }
+  core_.advance(out_, 1);
+  ASSERT_LT(core_.now(), kFirst);
+  ASSERT_GT(core_.taken({1}), 0);
+  core_ = std::move(*Core::load(shape(), core_.now(), core_.save()));
+  for (uint8_t point = 0; point < 4; ++point) core_.reach({point}, kForever);
+  core_.advance(out_);
+  EXPECT_THAT(out_.findings, testing::IsEmpty());
+  EXPECT_THAT(out_.doubts, testing::IsEmpty());
 }
 
 // A tap that refused some packets has logged all that it passed on.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/verdict_text.h"
 #include "tests/verify/verdicts/played_chain.h"
 #include "tests/verify/verdicts/stock_firewall.h"
@@ -26,7 +28,7 @@ std::vector<std::string> names_of(uint64_t seed) { return permission_names(seed 
 class Story {
  public:
   // With `missed`, the witness is in the kernel, and misses that share of the packets.
-  Story(uint64_t seed, Deed deed, double missed = 0)
+  Story(uint64_t seed, Deed deed, double missed = 0, Nanos gap = kGap)
       : chain_(seed, names_of(seed),
                [&](pb::Chain& settings) {
                  if (missed == 0) return;
@@ -50,7 +52,7 @@ class Story {
         holds_[frame] = {sent_.size()};
         sent_.emplace_back(packet::parse(frame).connection, chain_.tap(0).steady_wall());
         chain_.send(wrapped(frame));
-        chain_.world.run_for(kGap);
+        chain_.world.run_for(gap);
       }
     }
     let_out(firewall_.flush());
@@ -240,6 +242,11 @@ TEST(SeededStories, N1400_APieceIsFoundAmongManyBlockedPackets) {
 
 TEST(SeededStories, PiecesMayLeaveOutOfOrderAfterASynThatTaughtNothing) {
   EXPECT_THAT(Story(1231, Deed::kNone, 0.0005).findings, testing::IsEmpty());
+}
+
+TEST(SeededStories, Open_N4751_ABusySlowNormalizerThatRejectsGetsNoFinding) {
+  const Story story(6, Deed::kNone, 0, 140 * kMicrosecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(story.findings, testing::IsEmpty()), "modify firewall");
 }
 
 }  // namespace
