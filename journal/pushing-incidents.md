@@ -47,3 +47,16 @@ libcurl could have done the webhook. But it cannot half-close TLS for syslog, an
 
 `IncidentsArePushed`, one run on a loaded machine, with rsyslog 8.2302 and another tenant's receiver hanging. From the deed to the last of three receivers: 2.1 s; with either
 gateway killed just before, 1.4 and 1.2 s. From the end of an outage in which both gateways restarted: 1.0 s. The hour's outage is tested in simulated time only: 3,600 incidents, in order, none twice.
+
+## The provider's own destinations
+
+A provider had to add a destination for each tenant, and got the tenant's view. Its own now use the same pusher, under the empty tenant's name, which already meant everyone in the feed.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| They are in the cluster's settings, as the provider's keys are | A tenant's record with no name | That needs no new field, but a dozen loops over tenants (trails, counts, tokens, listings) would each have to skip it. |
+| `--all-tenants` and `/v1/operator/destinations` | Leaving out `--tenant`, as with keys | A forgotten flag would send one tenant's receiver everyone's incidents. |
+| A tenant's acknowledgement is sent as a note | The operator's view as it is | There it counts as `acknowledged`, which would let a tenant stop the provider's reminders. |
+| Any receiver | An allowance | Whoever may add one may also set allowances. |
+
+`taps` has no single guest's port: it gives the set's point. An incident that began before the last change of settings has no `taps` at all.
