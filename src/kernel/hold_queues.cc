@@ -138,15 +138,20 @@ Status add_dead_end(int bridge, const Hooks::Owner& owner) {
 
 void HoldQueues::remove_left_by(const Hooks::Owner& owner, Nanos lease) {
   const uint32_t group = group_of(owner);
-  std::vector<int> left;
+  std::set<int> left;
   std::stringstream programs;
-  std::ignore = Netlink(RTM_GETLINK, NLM_F_DUMP, ifinfomsg{}).send("list interfaces", [&](Bytes link) {
+  const auto note = [&](Bytes link) {
     const Bytes its_group = value_in(link.subspan(sizeof(ifinfomsg)), IFLA_GROUP);
     if (its_group.empty() || load<uint32_t>(its_group.data()) != group) return;
-    left.push_back(load<ifinfomsg>(link.data()).ifi_index);
+    if (!left.insert(load<ifinfomsg>(link.data()).ifi_index).second) return;
     const Bytes alias = value_in(link.subspan(sizeof(ifinfomsg)), IFLA_IFALIAS);
     programs << std::string(alias.begin(), std::ranges::find(alias, 0)) << ' ';
-  });
+  };
+  // A list that keeps changing may lack any of them, but hardly the same each time.
+  constexpr int kMostLists = 8;
+  for (int lists = 0; lists < kMostLists; ++lists) {
+    if (Netlink(RTM_GETLINK, NLM_F_DUMP, ifinfomsg{}).send("list interfaces", note)) break;
+  }
   if (left.empty()) return;
   const Nanos limit = io::monotonic_now() + lease + 10 * kSecond;
   std::this_thread::sleep_for(std::chrono::nanoseconds(lease));
