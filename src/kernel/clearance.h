@@ -10,6 +10,10 @@ namespace cw::kernel {
 Clearance examine_hook(const Program& program, const Hooks::Owner& owner, int interface,
                        Point::Direction direction);
 
+// Whether an interface with these attributes can hand what it sends to one in another namespace, which the
+// tagger cannot see.
+bool leads_abroad(Bytes link);
+
 // To follow "no packet of the chain is held, since".
 std::string_view describe(Obstacle obstacle);
 

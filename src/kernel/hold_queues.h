@@ -27,6 +27,9 @@ class HoldQueues {
   // is a filter if the interface has clsact, and otherwise in tcx.
   void attach_last(int interface);
 
+  // Whether Linux marks a frame that a program gives back at a tx hook as redirected, as it does from 6.4.
+  bool marks_sent_frames() const { return !needs_mirred_; }
+
   // False if somebody has removed one of the devices or their filters, or set one down.
   bool work() const;
 

@@ -41,6 +41,13 @@ inline constexpr timing::Schedule kShut{
 inline constexpr timing::Schedule kLong{
     5, 6, 0, INT64_MAX, {.cell_shift = 12, .hold_cells = 63, .levels = 1, .marks = 60000}};
 
+// Whether this kernel lets a task keep ksoftirqd, and so its CPU, from receiving.
+inline bool starves_softirqs() {
+  utsname system{};
+  uname(&system);
+  return strverscmp(system.release, "6.5") < 0;
+}
+
 // The frames that an interface receives.
 class Wire {
  public:
@@ -235,9 +242,7 @@ class GatesTest : public InOwnNetwork, public testing::WithParamInterface<const 
   // Linux 6.1 lets a sender overflow its own CPU's backlog while ksoftirqd is kept waiting, before any tap
   // has the packets. So before 6.5 this keeps fewer on their way than a backlog takes (N1391).
   void flood(size_t count) {
-    utsname system{};
-    uname(&system);
-    const bool paced = strverscmp(system.release, "6.5") < 0;
+    const bool paced = starves_softirqs();
     for (size_t i = 0; i < count && !HasFatalFailure(); ++i) {
       send();
       if (paced) wait_until([&] { return sent - read_at.size() < 900; });

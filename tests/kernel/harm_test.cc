@@ -2,6 +2,8 @@
 #include <linux/pkt_cls.h>
 #include <sys/resource.h>
 
+#include <filesystem>
+
 #include "kernel/netlink.h"
 #include "kernel/shapers.h"
 #include "tests/kernel/gates_fixture.h"
@@ -190,29 +192,56 @@ TEST_P(ShaperHarmTest, N2763_ItFitsOneThatCountsEachPacketsOverhead) {
   expect_a_spell_to_fit("stab linklayer atm overhead 300 tbf rate 60mbit burst 6000 limit 7500");
 }
 
-// Only a kernel before 6.5 can fail this.
-TEST_P(HarmTest, N1391_AFloodFromASenderOfHighPriorityLosesNone) {
+// Before 6.5 any softirq may cost such a flood packets, so there the tagger must add none.
+TEST_P(HarmTest, N1391_AFloodFromASenderOfHighPriorityLosesNoneToAHold) {
   start({{1, kShut}});
   std::thread([&] {
     ASSERT_EQ(setpriority(PRIO_PROCESS, 0, -20), 0);
     for (int i = 0; i < 10'000; ++i) send();
+    if (starves_softirqs()) {
+      EXPECT_EQ(stats().held, 0);
+    }
   }).join();
-  expect_all_in_order();
+  if (!starves_softirqs()) expect_all_in_order();
 }
 
 // on_debian_kernel.sh makes that cgroup, which outweighs ksoftirqd a hundred times.
-TEST_P(HarmTest, Open_N1391_AFloodFromAHeavyCgroupLosesNone) {
-  if (has_tcx() || access("/cgroups/heavy/cgroup.procs", W_OK) != 0)
-    GTEST_SKIP() << "only an emulated kernel shows it";
+class CgroupHarmTest : public HarmTest {
+ protected:
+  void SetUp() override {
+    if (!starves_softirqs() || access("/cgroups/heavy/cgroup.procs", W_OK) != 0)
+      GTEST_SKIP() << "only an emulated kernel shows it";
+    HarmTest::SetUp();
+  }
+
+  void TearDown() override {
+    if (!IsSkipped()) enter("");
+    HarmTest::TearDown();
+  }
+
+  static void enter(const std::string& cgroup) {
+    std::filesystem::create_directories("/cgroups/" + cgroup);
+    std::ofstream("/cgroups/" + cgroup + "/cgroup.procs") << getpid();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Points, CgroupHarmTest, testing::Values("b:rx", "a:tx"));
+
+// Some of its frames are received by ksoftirqd. Linux may lose others even so.
+TEST_P(CgroupHarmTest, N1391_NoSpellBeginsWhileAHeavyCgroupFloods) {
+  start({{1, {}}});
+  enter("heavy");
+  watcher->gates()->set_schedule(1, kShut);
+  for (int i = 0; i < 3000; ++i) send();
+  EXPECT_EQ(stats().held, 0);
+}
+
+TEST_P(CgroupHarmTest, N1391_OnlyAHeavyCgroupStopsTheHolds) {
   start({{1, kShut}});
-  std::ofstream("/cgroups/heavy/cgroup.procs") << getpid();
-  for (int i = 0; i < 10'000; ++i) send();
-  std::ofstream("/cgroups/cgroup.procs") << getpid();
-  for (size_t before = SIZE_MAX; std::exchange(before, read_at.size()) != read_at.size(); receive())
-    std::this_thread::sleep_for(std::chrono::seconds(1));
-  is_harmed = true;
-  if (read_at.size() == sent) GTEST_SKIP() << "the bug did not show";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_at.size(), sent), "");
+  enter("heavy");
+  expect_unheld("cgroup weight");
+  enter("system.slice/some.service");
+  expect_holds_again();
+  expect_all_in_order();
 }
 
 class RxHarmTest : public HarmTest {
