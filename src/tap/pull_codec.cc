@@ -91,6 +91,7 @@ void write_report(Writer& out, const TimingReport& timing) {
   out.varint(report.sent_bits);
   out.varint(report.delivered);
   out.varint(report.noise_us);
+  out.varint(report.harmful_hold_us);
 }
 
 TimingReport read_report(Reader& in) {
@@ -105,6 +106,7 @@ TimingReport read_report(Reader& in) {
   report.sent_bits = in.varint();
   report.delivered = in.varint();
   report.noise_us = in.varint();
+  report.harmful_hold_us = in.varint();
   return timing;
 }
 

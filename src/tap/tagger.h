@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <set>
@@ -84,6 +85,11 @@ class Tagger {
 
   const TaggerStats& stats() const { return shared_.stats; }
   size_t held() const { return held_; }
+
+  // The chains whose holds had to be made too short for their MACs, since longer ones lost packets.
+  size_t thwarted() const {
+    return std::ranges::count_if(chains_, [](const auto& each) { return each.second.chain->is_thwarted(); });
+  }
 
  private:
   // A chain that holds packets, and when the first is due.

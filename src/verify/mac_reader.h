@@ -1,6 +1,7 @@
 #pragma once
 
 #include "chain.pb.h"
+#include "timing/overflow_watch.h"
 #include "verify/fifo.h"
 #include "verify/fold_board.h"
 #include "verify/legacy_lanes.h"
@@ -64,6 +65,7 @@ class MacReader {
   };
 
   void note_passage(uint32_t packets, Nanos first, std::span<const recover::Trace> traces);
+  void note_losses(const TimedRun& run);
   void report_passage(uint64_t round);
   void add_report(const timing::Report& report);
   void finish(const Queued& queued);
@@ -83,6 +85,8 @@ class MacReader {
   // They are read in order, each with what the one before taught. There are several only while a host's
   // awaits an answer.
   Fifo<Queued> carries_;
+  std::shared_ptr<const SpellCarry> sending_;  // The newest, whose spells may go on after it has been read.
+  timing::OverflowWatch overflows_;
   std::unique_ptr<timing::PathModel> path_;  // Null until a round ends.
   std::unique_ptr<LegacyLanes> legacy_;      // Null unless the manifest is an old one.
   Feedback feedback_;

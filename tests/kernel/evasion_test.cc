@@ -120,7 +120,7 @@ TEST_P(AssignedSocketTest, K83_AFrameKeepsTheSocketThatALowerInterfacesProgramGa
                    {{kMove, 6, 1, 0, 0},
                     {BPF_ST | BPF_MEM | BPF_W, 10, 0, -4, 0},
                     {kMove, 2, 10, 0, 0},
-                    {BPF_ALU64 | BPF_ADD | BPF_K, 2, 0, 0, -4},
+                    {BPF_ALU64 | BPF_ADD, 2, 0, 0, -4},
                     {BPF_LD | BPF_DW, 1, BPF_PSEUDO_MAP_FD, 0, map.get()},
                     {},
                     {kCall, 0, 0, 0, BPF_FUNC_map_lookup_elem},

@@ -36,7 +36,8 @@ class Maker {
             list(position),
             list([&] { return question(); }),
             list([&] {
-              return TimingReport{word(), {number(), coin(), coin(), word(), word(), word(), word(), coin()}};
+              return TimingReport{word(),
+                                  {number(), coin(), coin(), word(), word(), word(), word(), coin(), word()}};
             })};
   }
 
