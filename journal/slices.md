@@ -92,3 +92,6 @@ The audit objected to four of the 211:
 - In 214 and 257 three blocks with honest copies read `identical_copies`, and not with the sieve off. We think that a checkpoint's filter recalled their twins for its full 3 s.
 
 **From reading.** A list excuses one replay of a packet that passed in a shadow, and the shared filter any number, for about 0.8 s after it. Each reads `unverifiable`.
+
+**N4750's cost** did not show: `--chains 1 --rate 300000` took 316, 294 and 267 ns before, and 290, 268 and 310 after, on a loaded machine.
+One of 20 seeds of `simulate` (777013) read `identical_copies` for a packet of which no copy was harmed. It did so before that mend too, and we did not trace it.
