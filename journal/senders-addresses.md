@@ -31,4 +31,5 @@ The settings tell the two apart, since a bridge's points have the address of a l
 
 - A link that spoils an address is a `drop`, where it was a `modify`. A false answer to ARP is `unverifiable`, where it was a `modify`.
 - A link that leads a blocked multicast round its firewall cannot be told from a switch that floods it. On chains whose points have a `mac`, that is a `misaddressed` stray, where it was a `reroute`.
-- [N4250](bugs/N4250-frame-for-another-stage.md) lists what a sender can still cause.
+- A frame for nobody that a link adds is in no log, though a receiver that listens to all gets it.
+- A sender can still cause a finding, which then [names it](bugs/N4250-frame-for-another-stage.md). A tester's finds are in [trying-the-switch.md](trying-the-switch.md).

@@ -1,17 +1,31 @@
-# N4250: A frame that its sender addresses past the next stage can still get a finding on a link.
+# N4250: A frame that its sender addressed past the next stage got a finding on the link alone.
 
-Status: open
+Status: fixed
 Class: WRONG
 
-**Found by.** The author of [P7](P7-tenant-frames-the-provider.md)'s fix (a model), by reading. None of these was run.
+**Found by.** The author of [P7](P7-tenant-frames-the-provider.md)'s fix (a model), by reading. A tester (another model) then ran each case on the real programs.
 
-A tap leaves out only a frame that is for no point of the chain. These are logged, or arrive where they are taken:
+| The sender addressed | It read |
+|---|---|
+| A later stage, forward or on the way back | `reroute` of the functions between |
+| Another guest's port, behind OVN | `inject fw>exit` |
+| Everyone, with a frame that is not IP or a packet for one host | `reroute` and `inject` |
+| Nobody, on a link that ends at ports | `drop fw>exit` |
 
-- A frame for the address of a later stage, or of another guest of the chain. If the switch delivers it, it has truly gone round the functions, and is a `reroute` or an `inject`. If it is on another segment, the frame is a `drop` on the link.
-- A broadcast frame that is not IP, or whose packet is for one host, if the switch floods it to another guest. That is a `reroute` too.
-- A frame for nobody on a routed link, or on one that ends at ports. The sender's tap does not know those addresses, so it is a `drop`.
+**Cause.** Such a frame may be taken, so it has to be logged. But no log said how it was addressed.
 
-Each finding is true of the packet: it did go round, or was lost in the link. But the sender caused it, and the finding does not say so.
-A `not` selector for the tenant's subnet, and `switched`, remove the ordinary cases.
+**Rule.** A link answers alone only for a frame that was addressed to its next stage and nobody else. Any other finding lists a `modify` at the sender under `or`.
 
-**Plan.** Let a run name the packets that were not addressed to their next stage, as it names aliases, and list the sender under `or`.
+- The sender's tap tells when it sent a frame elsewhere, in a lapse that excuses nothing. A missing packet names its own sender, if it left at that time. An extra one names each that did so in the 3 s before.
+- No tap knows the address of a router on a link, so each drop there names the sender.
+- Nor does it know the ports'. But an exit logs only frames for its own ports, so a drop names the sender unless an exit has lately logged the same header.
+- A chain that is only counted names the link's sender in each finding on a link. That has no test, and there a flooded broadcast is such a finding too.
+
+**Why a finding, and not `unverifiable`.** The packet did go round a function, or was lost. A link gets the same logs by a false answer to ARP, so an excuse would let it lead any connection round the firewall.
+The rule only adds to `or`. A finding keeps its kind, count, block and severity, so nothing can be hidden by it.
+
+**Tried on paper.** Leaving such frames out turns a `reroute` into an `inject` with no hint of the function. A mark in the envelope names each packet exactly, but floods are counted without envelopes, and a frame for another guest's port is in no sender's log.
+
+**Cost.** A guest that addresses its gateway directly raises a critical `reroute`, which is true. A link's own deed beside a sender's broadcast names that sender too.
+
+**Test.** `Addresses.N4250_*`. The cases were seen without the fix on the real programs; these tests themselves were not run without it.

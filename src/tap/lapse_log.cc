@@ -56,7 +56,8 @@ void LapseLog::add(Lapse lapse) {
   if (const auto read = list.read_until.find({lapse.kind, lapse.side}); read != list.read_until.end())
     lapse.to = std::max(lapse.to, read->second + kMicrosecond);
   if (lapse.kind != Lapse::Kind::kStall && lapse.kind != Lapse::Kind::kSendFailed && !is_mere_doubt(lapse) &&
-      lapse.kind != Lapse::Kind::kCongested && lapse.kind != Lapse::Kind::kMisaddressed) {
+      lapse.kind != Lapse::Kind::kCongested && lapse.kind != Lapse::Kind::kElsewhere &&
+      lapse.kind != Lapse::Kind::kMisaddressed) {
     Nanos& last = list.last_missed[static_cast<size_t>(lapse.side)];
     last = std::max(last, lapse.to);
   }

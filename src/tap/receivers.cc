@@ -1,5 +1,6 @@
 #include "tap/receivers.h"
 
+#include "base/legs.h"
 #include "base/stages.h"
 
 namespace cw::tap {
@@ -22,14 +23,18 @@ std::unique_ptr<Receivers> Receivers::of(const pb::Chain& settings, int stage) {
   const int exit = exit_stage(settings);
   if (addresses_at(settings, exit, false).empty()) return nullptr;
   auto receivers = std::make_unique<Receivers>();
+  const bool may_drop = std::ranges::any_of(
+      legs_of(settings), [&](const Leg& leg) { return leg.function + 1 == stage && leg.may_drop; });
   for (const bool back : {false, true}) {
     const std::vector<MacAddress> own = addresses_at(settings, stage, back);
     for (int other = 0; other <= exit; ++other) {
       std::vector<MacAddress> theirs = addresses_at(settings, other, back);
       receivers->has_ports_[back].push_back(std::erase(theirs, kOwnMac) > 0);
       std::ranges::copy(theirs, std::back_inserter(receivers->all_));
+      receivers->by_stage_[back].push_back(theirs);
       const bool is_later = stage != exit && (other == exit || (back ? other < stage : other > stage));
-      receivers->is_bridge_[back] |= is_later && std::ranges::find_first_of(own, theirs) != own.end();
+      receivers->is_bridge_[back] |=
+          is_later && !may_drop && std::ranges::find_first_of(own, theirs) != own.end();
     }
   }
   return receivers;

@@ -14,6 +14,9 @@ namespace cw::tap {
 // So both ends of a link leave such a frame out. A link that makes one of a good frame has dropped that, and
 // one that makes a good frame of it has injected that. A false answer to the sender's ARP would look the
 // same, so the sender's tap tells of it.
+//
+// A frame for another stage than the next, or for a group, may be taken, and so is logged. Its sender's tap
+// tells when it sent one, and a finding that it could explain names the sender too.
 class Receivers {
  public:
   // For a tap of this stage (base/stages.h). Null if the points name nobody.
@@ -21,13 +24,20 @@ class Receivers {
 
   bool has(const MacAddress& to) const { return std::ranges::find(all_, to) != all_.end(); }
 
+  bool takes(int stage, bool back, const MacAddress& to) const {
+    return std::ranges::find(by_stage_[back][stage], to) != by_stage_[back][stage].end();
+  }
+
   // Whether the settings give every address of that stage. A port's is known only to its own server.
   bool knows(int stage, bool back) const { return !has_ports_[back][stage]; }
+  bool has_ports() const { return has_ports_[0].back() || has_ports_[1].back(); }
 
   // Whether this tap's function has the address of a later stage, and so passes frames as they are addressed.
+  // A router on another segment may have that too, so one that may drop is never taken for a bridge: a frame
+  // that a false answer to ARP has led astray would read as blocked.
   bool is_bridge(bool back) const { return is_bridge_[back]; }
 
-  // Where the next link's receivers are not known, only this shows that a bridge has passed such a frame.
+  // Frames that were left out as they entered. A bridge passes them on, and they must be left out again.
   void note_entered(Digest digest, const MacAddress& to, Nanos time) { entered_.put(digest, to, time); }
   bool has_entered(Digest digest, const MacAddress& to) const {
     const MacAddress* known = entered_.find(digest);
@@ -38,6 +48,7 @@ class Receivers {
   static constexpr Nanos kMemory = 4 * kSecond;  // Longer than a function may hold a packet.
 
   std::vector<MacAddress> all_;
+  std::array<std::vector<std::vector<MacAddress>>, 2> by_stage_;  // By direction.
   std::array<std::vector<bool>, 2> has_ports_;
   std::array<bool, 2> is_bridge_{};
   packet::RecentTable<MacAddress> entered_{kMemory};

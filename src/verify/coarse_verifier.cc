@@ -152,6 +152,7 @@ void CoarseVerifier::add(size_t index, const tap::Lapse& lapse, Nanos offset, Na
   const Time time{lapse.from + offset - error - kSidesSkew, lapse.to + offset + error};
   switch (lapse.kind) {
     case kOverloaded:
+    case kElsewhere:
     case kMisaddressed:
       return;
     case kCongested:
@@ -224,6 +225,9 @@ Finding CoarseVerifier::finding_of(const Found& found) const {
     finding.others.push_back(
         {Kind::kReroute, layout_.where(Kind::kReroute, first, first + 2, back, found.marks)});
   }
+  // Nor does it say how its packets were addressed.
+  if (!Layout::is_function(found.hop) && layout_.has_receivers())
+    finding.others.push_back({Kind::kModify, finding.where.substr(0, finding.where.find('>'))});
   return finding;
 }
 

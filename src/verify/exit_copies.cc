@@ -33,7 +33,7 @@ void ExitCopies::add(decide::Source source, std::span<const Sighting> packets, N
   }
 }
 
-bool ExitCopies::take(const decide::Finding& injection) {
+bool ExitCopies::take(const decide::Finding& injection, Tag own_tag) {
   const decide::Seen& seen = injection.seen;
   const bool is_flood = injection.counted > 0;
   const auto fits = [&](const Logged& twin) {
@@ -43,7 +43,8 @@ bool ExitCopies::take(const decide::Finding& injection) {
   std::vector<decltype(copies_)::iterator> taken;
   for (auto each = copies_.lower_bound(seen.lo - 2 * kWindow);
        each != copies_.end() && each->first <= seen.hi && taken.size() < wanted; ++each) {
-    if ((is_flood || each->second.tag == seen.connection) && std::ranges::any_of(each->second.twins, fits))
+    if ((is_flood || each->second.tag == seen.connection || each->second.tag == own_tag) &&
+        std::ranges::any_of(each->second.twins, fits))
       taken.push_back(each);
   }
   if (taken.size() < wanted) return false;

@@ -21,8 +21,9 @@ class ExitCopies {
   // Takes any tap's run. `offset` leads to the timeline, to within `error`.
   void add(decide::Source source, std::span<const Sighting> packets, Nanos offset, Nanos error);
 
-  // Whether such copies explain all of an injection at the exit. Each explains one packet.
-  bool take(const decide::Finding& injection);
+  // Whether such copies explain all of an injection at the exit. Each explains one packet. After a new key
+  // the taps have `own_tag` for its connection, and the core still the former one.
+  bool take(const decide::Finding& injection, Tag own_tag);
 
  private:
   static constexpr Nanos kMemory = 10 * kSecond;  // A finding about it has come by then.

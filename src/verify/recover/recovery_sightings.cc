@@ -43,11 +43,13 @@ void Recovery::give_run(Source& source, Rebuilder::Result result, decide::Core& 
   packets_.sightings.clear();
   std::vector<Slice>& slices = packets_.slices;
   if (!packets_.traces.empty()) slices = {Slice::of(std::exchange(packets_.traces, {}))};
-  const bool briefs = can_be_brief(source, result);
+  const bool sent_elsewhere = addressing_.has_sent_elsewhere(source.id, bounds.lo, bounds.hi);
+  const bool briefs = !sent_elsewhere && can_be_brief(source, result);
   if (!briefs) packets_.traces = flatten(slices);
   if (!briefs) sight(source, result);
   for (decide::Sighting& sighting : packets_.sightings) sighting.sent_by = sent_by(source, sighting.hi);
   if (result != Rebuilder::Result::kLost && run.summary.count > 0) name_for_core(source, bounds);
+  if (sent_elsewhere) addressing_.note_sent(source.id, packets_.sightings);
   if (is_new && run.summary.link_talk > 0) link_talk_.push_back({bounds.lo, run.summary.link_talk});
   if (is_new && source.function >= 0 && point % 2 == 0) excuse_unheard_of(source, bounds);
   if (result == Rebuilder::Result::kLost && is_new) lose_run(source, bounds);

@@ -87,6 +87,23 @@ struct Routers : PlayedChain {
     return counts;
   }
 
+  // Each finding with the senders under its `or`, as in "drop dpi>exit or dpi".
+  std::set<std::string> blame() {
+    findings();
+    std::set<std::string> all;
+    for (const Verdict& verdict : saved().verdicts) {
+      for (const Finding& finding : verdict.findings) {
+        std::string text = fmt::format("{} {}", name_of(finding.kind), finding.where);
+        for (const Alternative& other : finding.others) {
+          if (other.kind == Kind::kModify && other.where.find('>') == std::string::npos)
+            text += " or " + other.where;
+        }
+        all.insert(text);
+      }
+    }
+    return all;
+  }
+
   uint64_t sound_packets() {
     uint64_t packets = 0;
     for (const Verdict& verdict : saved().verdicts)
@@ -223,6 +240,157 @@ TEST(Addresses, P6_ButMayNeitherForgeABroadcastNorMakeOneOfABlockedPacket) {
   };
   led.run(to_router);
   EXPECT_THAT(led.findings(), ElementsAre(Pair("reroute firewall,ids,dpi", 10)));
+}
+
+Datagram to_last_host(Datagram datagram) { return to(3, std::move(datagram)); }
+
+// The first link lets the odd packets out of these links, and of no other.
+void lead_to(Routers& chain, const std::vector<size_t>& links) {
+  chain.odd = [&chain, links](size_t hop, const Datagram& datagram) {
+    for (const size_t link : hop == 0 ? links : std::vector<size_t>()) chain.deliver(link, datagram);
+    return hop == 0;
+  };
+}
+
+TEST(Addresses, N4250_AFrameForALaterStageNamesItsSender) {
+  for (const auto& [reached, blame] :
+       {std::pair<std::vector<size_t>, std::string>{{}, "drop tagger>firewall or tagger"},
+        {{6}, "reroute firewall,ids,dpi or tagger"},
+        {{0, 2, 4, 6}, "reroute firewall,ids,dpi or tagger"}}) {
+    Routers chain;
+    lead_to(chain, reached);
+    chain.run(to_last_host);
+    EXPECT_THAT(chain.blame(), ElementsAre(blame));
+  }
+}
+
+TEST(Addresses, N4250_SoDoesOneThatARouterSends) {
+  Routers chain;
+  chain.odd = [&](size_t hop, const Datagram& datagram) {
+    if (hop == PlayedChain::kFirewall) chain.deliver(hop, to_last_host(datagram));
+    if (hop == 2) chain.deliver(PlayedChain::kLastLink, datagram);
+    return hop == PlayedChain::kFirewall || hop == 2;
+  };
+  chain.run(to_router);
+  EXPECT_THAT(chain.blame(), ElementsAre("reroute ids,dpi or firewall"));
+}
+
+TEST(Addresses, N4250_SoDoesAFloodedBroadcastFrameThatIsNotForAnIpGroup) {
+  for (const bool is_ip : {true, false}) {
+    Routers chain;
+    chain.play = [&, routers = chain.play](size_t hop, const Datagram& datagram) {
+      if (hop == 0 && host_of(datagram) == kEveryone) chain.deliver(PlayedChain::kLastLink, datagram);
+      return routers(hop, datagram);
+    };
+    chain.run([&](Datagram datagram) {
+      if (!is_ip) packet::store_be16(&datagram[packet::kVxlanSize + 12], 0x88b5);
+      return to(kEveryone, std::move(datagram));
+    });
+    EXPECT_THAT(chain.blame(), ElementsAre("reroute firewall,ids,dpi or tagger"));
+  }
+}
+
+TEST(Addresses, N4250_ALinkThatDoesTheSameItselfIsBlamedAlone) {
+  Routers chain;
+  chain.odd = [&](size_t hop, const Datagram& datagram) {
+    if (hop == 0 && PlayedChain::serial(datagram) % 400 == 100)
+      chain.deliver(PlayedChain::kLastLink, to_last_host(datagram));
+    return hop == 0;
+  };
+  chain.run(to_router);
+  EXPECT_THAT(chain.blame(), ElementsAre("drop tagger>firewall", "reroute firewall,ids,dpi"));
+}
+
+TEST(Addresses, N4250_ADropOnARoutedLinkMayBeOfAFrameForNobody) {
+  Routers chain([](pb::Chain& settings) { settings.mutable_functions(0)->set_routed(true); });
+  lead_to(chain, {});
+  chain.run(to_nobody);
+  EXPECT_THAT(chain.blame(), ElementsAre("drop tagger>firewall or tagger"));
+}
+
+// The guest's address is all zeros, as "mac own" is until a tap puts a port's in its place.
+struct Ports : Routers {
+  Ports()
+      : Routers([](pb::Chain& settings) { settings.mutable_exit()->set_points(0, "ports/web:tx mac own"); }) {
+    play = [this, routers = play](size_t hop, const Datagram& datagram) {
+      if (odd && is_odd(datagram) && odd(hop, datagram)) return true;
+      if (hop == kDpi) deliver(hop, to_guest(datagram));
+      return hop == kDpi || routers(hop, datagram);
+    };
+  }
+
+  static Datagram to_guest(Datagram datagram) {
+    std::ranges::copy(kOwnMac, datagram.begin() + packet::kVxlanSize);
+    return datagram;
+  }
+};
+
+TEST(Addresses, N4250_BeforePortsALinkIsBlamedAloneForAnAddressThatItHasDelivered) {
+  for (const bool is_stale : {true, false}) {
+    Ports chain;
+    chain.odd = [&](size_t hop, const Datagram& datagram) {
+      if (is_stale && hop == kDpi) chain.deliver(hop, to_nobody(datagram));
+      return (is_stale && hop == kDpi) || hop == PlayedChain::kLastLink;
+    };
+    chain.run(to_router);
+    EXPECT_THAT(chain.blame(), ElementsAre(is_stale ? "drop dpi>exit or dpi" : "drop dpi>exit"));
+  }
+}
+
+TEST(Addresses, N4250_AFrameForAnotherGuestsPortNamesItsSender) {
+  Ports chain;
+  lead_to(chain, {6});
+  chain.run(Ports::to_guest);
+  EXPECT_THAT(chain.blame(), ElementsAre("inject dpi>exit or tagger"));
+}
+
+// Two segments may have routers of one address, as with VRRP.
+TEST(Addresses, N4720_AFirewallWithALaterStagesAddressIsNotTakenForABridge) {
+  Routers chain(
+      [](pb::Chain& settings) { settings.mutable_exit()->add_points("other:tx mac 02:00:00:00:00:01"); });
+  chain.odd = [&](size_t hop, const Datagram& datagram) {
+    if (hop == PlayedChain::kFirewall) chain.deliver(hop, to_nobody(datagram));
+    return hop == PlayedChain::kFirewall;
+  };
+  chain.run(to_router, 1000);
+  EXPECT_THAT(chain.findings(), IsEmpty());
+  EXPECT_EQ(chain.block_of(kOddPort, chain.began + kSecond).reason, Reason::kUncheckedChange);
+}
+
+TEST(Addresses, N4721_ABridgeMayPassAFloodedFrameThatIsForAnotherStage) {
+  Routers chain;
+  chain.odd = [&](size_t hop, const Datagram& datagram) {
+    if (hop == PlayedChain::kLastLink) chain.deliver(2, datagram);
+    return hop == 2 && host_of(datagram) == 3;
+  };
+  chain.run(to_router);
+  EXPECT_THAT(chain.findings(), IsEmpty());
+  EXPECT_EQ(chain.sound_packets(), 2010);
+}
+
+TEST(Addresses, N4722_ABroadcastMayBeFloodedToManyGuestsAndRouters) {
+  Routers chain;
+  chain.odd = [&](size_t hop, const Datagram& datagram) {
+    for (const size_t link : hop == 0 ? std::vector<size_t>{4, 6, 6, 6} : std::vector<size_t>())
+      chain.deliver(link, datagram);
+    return false;
+  };
+  chain.run(broadcast_to({198, 18, 0, 255}), 1000);
+  EXPECT_THAT(chain.findings(), IsEmpty());
+  EXPECT_GT(chain.sound_packets(), 1900);
+}
+
+TEST(Addresses, N4722_AForgeryInItsConnectionAtItsMomentIsStillTold) {
+  Routers chain;
+  chain.odd = [&](size_t hop, const Datagram& datagram) {
+    if (hop != 0) return false;
+    chain.deliver(PlayedChain::kLastLink, datagram);
+    chain.deliver(PlayedChain::kLastLink, broadcast_to({198, 18, 0, 255})(PlayedChain::packet(
+                                              PlayedChain::serial(datagram) + 1, kOddPort)));
+    return false;
+  };
+  chain.run(broadcast_to({198, 18, 0, 255}), 1000);
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("inject dpi>exit", 2)));
 }
 
 TEST(Exceptions, P8_WhatANatMovesIntoOrOutOfTheSelectionIsUnchecked) {

@@ -86,7 +86,7 @@ TEST(Switched, OnlyAPacketThatAnotherExitHasJustLoggedIsACopy) {
     const decide::Finding extra{.kind = Kind::kInject,
                                 .seen = {{kExit, second_exit}, 3, second.time, second.time}};
     int count = 0;
-    while (count < 3 && copies.take(extra)) ++count;
+    while (count < 3 && copies.take(extra, 3)) ++count;
     return count;
   };
   EXPECT_EQ(labels(true, 1, 7, kMillisecond), 1);
@@ -94,6 +94,18 @@ TEST(Switched, OnlyAPacketThatAnotherExitHasJustLoggedIsACopy) {
   EXPECT_EQ(labels(true, 0, 7, kMillisecond), 0);
   EXPECT_EQ(labels(true, 1, 8, kMillisecond), 0);
   EXPECT_EQ(labels(true, 1, 7, 500 * kMillisecond), 0);
+}
+
+TEST(Switched, N4723_ACopyIsKnownByEitherKeysTag) {
+  pb::Chain chain;
+  chain.add_more_exits()->set_instance(1);
+  chain.set_exit_switched(true);
+  verify::ExitCopies copies(chain);
+  const Sighting packet{.digest = 7, .time = kSecond, .tag = 3};
+  for (const uint8_t exit : {0, 1}) copies.add({1, exit}, {&packet, 1}, 0, kMicrosecond);
+  const decide::Finding extra{.kind = Kind::kInject, .seen = {{1, 1}, 9, kSecond, kSecond}};
+  EXPECT_FALSE(copies.take(extra, 4));
+  EXPECT_TRUE(copies.take(extra, 3));
 }
 
 }  // namespace
