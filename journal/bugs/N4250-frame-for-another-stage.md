@@ -16,7 +16,7 @@ Class: WRONG
 
 **Rule.** A link answers alone only for a frame that was addressed to its next stage and nobody else. Any other finding lists a `modify` at the sender under `or`.
 
-- The sender's tap tells when it sent a frame elsewhere, in a lapse that excuses nothing. A missing packet names its own sender, if it left at that time. An extra one names each that did so in the 3 s before.
+- The sender's tap tells when it sent a frame elsewhere, in a lapse that excuses nothing. A missing packet names its own sender, if it left at that time. An extra one names each that did so in the 3 s before, and so does a flooded copy that a router discards.
 - No tap knows the address of a router on a link, so each drop there names the sender.
 - Nor does it know the ports'. But an exit logs only frames for its own ports, so a drop names the sender unless an exit has lately logged the same header.
 - A chain that is only counted names the link's sender in each finding on a link. That has no test, and there a flooded broadcast is such a finding too.
@@ -26,6 +26,6 @@ The rule only adds to `or`. A finding keeps its kind, count, block and severity,
 
 **Tried on paper.** Leaving such frames out turns a `reroute` into an `inject` with no hint of the function. A mark in the envelope names each packet exactly, but floods are counted without envelopes, and a frame for another guest's port is in no sender's log.
 
-**Cost.** A guest that addresses its gateway directly raises a critical `reroute`, which is true. A link's own deed beside a sender's broadcast names that sender too.
+**Cost.** A guest that addresses its gateway directly raises a critical `reroute`, which is true. So does a flooded broadcast that is not IP, since no digest shows that it was one. A link's own deed beside a sender's broadcast names that sender too.
 
 **Test.** `Addresses.N4250_*`. The cases were seen without the fix on the real programs; these tests themselves were not run without it.

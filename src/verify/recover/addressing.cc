@@ -61,12 +61,13 @@ bool Addressing::may_be_for_nobody(const decide::Finding& found, bool back) cons
   return !found.envelope || found.counted > 0 || delivered_.find(*found.envelope & kHeaderMask) == nullptr;
 }
 
-// A missing packet has one sender. An extra one may be any sender's, since a switch floods in all directions.
+// A packet that a link lacks has one sender. An extra one may be any sender's, since a switch floods in all
+// directions. So may a copy that a router has discarded.
 std::vector<decide::Source> Addressing::senders_of(const decide::Finding& found, bool back) const {
   std::vector<decide::Source> senders;
-  if (links_.empty() || found.hop % 2 == 1) return senders;
+  if (links_.empty() || (found.hop % 2 == 1 && !may_be_flooded(found))) return senders;
   const decide::Seen& seen = found.seen;
-  const bool is_missing = seen.source.point <= found.hop;
+  const bool is_missing = found.hop % 2 == 0 && seen.source.point <= found.hop;
   if (is_missing && found.kind != Kind::kModify && may_be_for_nobody(found, back)) return {seen.source};
   for (const auto& [sender, spells] : elsewhere_) {
     if (is_missing ? sender == seen.source && spells.overlap(seen.lo, seen.hi)

@@ -290,6 +290,19 @@ TEST(Addresses, N4250_SoDoesAFloodedBroadcastFrameThatIsNotForAnIpGroup) {
   }
 }
 
+TEST(Addresses, N4250_SoDoesACopyOfOneThatARouterDiscards) {
+  Routers chain;
+  chain.play = [&, routers = chain.play](size_t hop, const Datagram& datagram) {
+    if (hop == 0 && host_of(datagram) == kEveryone) chain.deliver(4, datagram);
+    return routers(hop, datagram);
+  };
+  chain.run([](Datagram datagram) {
+    packet::store_be16(&datagram[packet::kVxlanSize + 12], 0x88b5);
+    return to(kEveryone, std::move(datagram));
+  });
+  EXPECT_THAT(chain.blame(), ElementsAre("drop dpi or tagger", "reroute firewall,ids or tagger"));
+}
+
 TEST(Addresses, N4250_ALinkThatDoesTheSameItselfIsBlamedAlone) {
   Routers chain;
   chain.odd = [&](size_t hop, const Datagram& datagram) {
