@@ -46,8 +46,10 @@ void Addressing::note_sent(decide::Source sender, std::span<const decide::Sighti
 bool Addressing::may_be_flooded(const decide::Finding& found) const {
   const Nanos* sent = sent_.find(found.digest);
   if (sent == nullptr || found.counted > 0 || found.seen.lo > *sent + decide::kStallLimit) return false;
-  if (found.hop % 2 == 1)
-    return found.seen.source.point == found.hop && found.kind != Kind::kModify && !is_bridge_[found.hop / 2];
+  if (found.kind == Kind::kModify) return false;
+  // A reroute may be told by its arrival, and have the hop of the firewall that blocked the packet itself.
+  const int point = found.seen.source.point;
+  if (found.hop % 2 == 1) return point == found.hop ? !is_bridge_[found.hop / 2] : point % 2 == 1;
   return found.kind == Kind::kInject || found.kind == Kind::kReroute;
 }
 

@@ -286,7 +286,8 @@ TEST(Addresses, N4250_SoDoesAFloodedBroadcastFrameThatIsNotForAnIpGroup) {
       if (!is_ip) packet::store_be16(&datagram[packet::kVxlanSize + 12], 0x88b5);
       return to(kEveryone, std::move(datagram));
     });
-    EXPECT_THAT(chain.blame(), ElementsAre("reroute firewall,ids,dpi or tagger"));
+    EXPECT_THAT(chain.blame(),
+                ElementsAre(is_ip ? "inject dpi>exit or tagger" : "reroute firewall,ids,dpi or tagger"));
   }
 }
 
