@@ -13,6 +13,8 @@ The digest holds the address and the payload, so a link can neither forge such a
 
 Going by connection and time needed no digest in the core's findings. But a link could then forge answers beside each real multicast.
 
+The first draft kept its mark by a finding's place, connection and time. A forgery of the same microsecond shared it, and the second test caught that.
+
 **Cost.** A multicast router that drops a packet, and a link that replays one, are doubted and not told. The digests are in no checkpoint, so a copy that is decided across a handoff may be a finding that [names the sender](N4250-frame-for-another-stage.md).
 
 **Test.** `Addresses.N4722_*`. It was seen without the fix on the real programs.

@@ -61,6 +61,7 @@ struct LooseFinding {
   decide::Seen seen;
   Nanos from = 0;
   Nanos to = 0;
+  bool may_be_flooded = false;  // As recover::Addressing says. It is in no checkpoint.
 
   bool operator==(const LooseFinding&) const = default;
 };
