@@ -21,6 +21,8 @@ The machine was heavily loaded, so `intact` counted as good. Each case ran once 
 | A migration's copies after a new key | Critical: [N4723](bugs/N4723-new-key-unlabels-a-migration.md) |
 | `switched` turned off and on during the copies | It is a new path, so about 800 packets were `settings_changed`. Copies had the label only while it was on. |
 
+`Histories.*` now leave a finding's new `digest` out when they compare answers across a new key. No second model has checked that.
+
 Reading found [N4720](bugs/N4720-router-taken-for-a-bridge.md), and the old scripts [N4721](bugs/N4721-bridge-accused-of-a-flooded-frame.md).
 
 The rule that excused a flooded broadcast had been tested with one copy, and the core happens to call only the first a `reroute`. A real bridge found that at once.
