@@ -13,6 +13,7 @@ namespace cw::cloud {
 namespace {
 
 constexpr Nanos kDating = kSecond;  // How far a finding, a gap or an incident may be dated from its packets.
+constexpr Nanos kHopLimit = 3 * kSecond;  // As docs/reference/verdicts.md has it.
 constexpr Nanos kLongestSequel = 30 * kSecond;
 constexpr Nanos kStamping = 20 * kMillisecond;  // And a block from its own.
 
@@ -110,7 +111,7 @@ class Pairing {
   void take_as_two(Claim& claim) {
     if (claim.finding->kind != Kind::kModify) return;
     const std::vector drops = candidates(claim, {Kind::kDrop, claim.finding->where}, kDating);
-    const std::vector extras = candidates(claim, {Kind::kInject, claim.finding->where}, kDating);
+    const std::vector extras = candidates(claim, {Kind::kInject, claim.finding->where}, kHopLimit);
     for (size_t i = 0; i < std::min(drops.size(), extras.size()); ++i, --claim.unpaired) {
       told_by_[drops[i]] = told_by_[extras[i]] = &claim;
       is_fixed_[drops[i]] = is_fixed_[extras[i]] = true;
