@@ -64,4 +64,4 @@ It seems that any work in the softirq makes that likelier. So on that kernel the
 
 **Cost.** On such a kernel, a chain whose senders are in a heavy cgroup, as a large Kubernetes node's pods may be, can read `timing_noise`. Debian's own slices have the usual weight.
 
-**Test.** `HarmTest.N1391_*` and `CgroupHarmTest.N1391_*`, in `make test-kernel`.
+**Test.** `HarmTest.N1391_*` and `CgroupHarmTest.N1391_*`, in `make test-kernel`. They were not run without the rule in their present form.

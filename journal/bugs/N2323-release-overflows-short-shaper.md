@@ -36,4 +36,4 @@ In that last case ee3e5331 lost 205, also in its first 2.3 s, since it shortens 
 **Left.** The losses that make the proof read `drop`: at a chain's start, and again after a new key or a restart of its tagger. And where many packets are blocked, a rare overflow hides among them with no useful bound.
 The verifier bets only on a spell's first loss, and does not know there at which hop a packet was lost. A bet for each hop, or only on flows that otherwise get through, should find it.
 
-**Test.** `Overflows.N2323_*`, `OverflowWatchTest` and `SenderTest.N2323_*`. What is left shows in `Overflows.Open_N2323_*` and `tests/finds/plane/release_overflows_short_shaper.py --inside`. [Harmless holds](../harmless-holds.md) has the design.
+**Test.** `Overflows.N2323_*`, `OverflowWatchTest` and `SenderTest.N2323_*`, which were not run without the rule. What is left shows in `Overflows.Open_N2323_*` and `tests/finds/plane/release_overflows_short_shaper.py --inside`. [Harmless holds](../harmless-holds.md) has the design.
