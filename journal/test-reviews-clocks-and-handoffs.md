@@ -27,4 +27,5 @@ These had not been seen to fail. Each did, with one thing broken.
 | `ClockWatch.N3302_*` | The watch does not remember a step. |
 | `Checkpoint.FormatSix*` | Format 6 is read with selectors. |
 
-The reviewer changed one check itself, and no second model has read that: [N4301](bugs/N4301-failover-bench-unknown-blocks-vary.md) moves one pair of verdicts from `changed` and `blinded` to `marginal`. The benchmark still exits 1 for it.
+The reviewer changed two checks itself, and no second model has read those. [N4662](bugs/N4662-flagged-frame-seen-out-of-order.md) has the simulator log a flagged packet in order.
+ [N4301](bugs/N4301-failover-bench-unknown-blocks-vary.md) moves one pair of verdicts from `changed` and `blinded` to `marginal`. The benchmark still exits 1 for it.

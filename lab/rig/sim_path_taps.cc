@@ -2,6 +2,7 @@
 #include "lab/rig/sim_path.h"
 #include "lab/traffic/frame.h"
 #include "os/udp.h"
+#include "packet/vxlan.h"
 
 namespace cw::lab {
 namespace {
@@ -108,10 +109,11 @@ void SimPath::watch(size_t place, Side side, const Flight& flight) {
     if (flight.injection && process.up() && side == Side::kOut)
       history_.allowances.back().forgery = *flight.injection;
   };
-  // A tie needs a packet to be logged before it leaves, as one ring sees to.
+  // A tie needs a packet to be logged before it leaves, as one ring sees to. So does the check of its flags.
   const bool is_tied =
       side == Side::kIn && place <= functions_.size() &&
-      (taps_[place].is_tied || layout_.functions[place - 1].translation != Translation::kNone);
+      (taps_[place].is_tied || layout_.functions[place - 1].translation != Translation::kNone ||
+       packet::vxlan_flags(flight.datagram) != 0);
   mishaps_.chance(kLoggedLateShare) && !is_tied
       ? world_.after(static_cast<Nanos>(mishaps_.below(kMostLoggedLate)), log)
       : log();
