@@ -1,18 +1,18 @@
-# N4661: After a handoff up to 3 blocks in 100,000 are only intact that would have been clean, so `bench failover` exits 1.
+# N4661: After a handoff up to 6 blocks in 100,000 are only intact that would have been clean, so `bench failover` exits 1.
 
 Status: open
 Class: CAUTIOUS
 
 **Found by.** The runs of [N4301](N4301-failover-bench-unknown-blocks-vary.md). [failover.md](../failover.md#the-guess-of-the-paths-delay) had foreseen it.
 
-**How it showed.** With `--flows 100000 --rate 200000 --seconds 16 --disturb-after 8 --seed 3`, a move had 31 fewer clean blocks of 1.8 million. The examples were of one slow chain. No verdict is wrong.
+**How it showed.** With `--flows 100000 --rate 200000 --seconds 16 --disturb-after 8 --seed 3`, one move had 31 fewer clean blocks of 1.8 million, and another 97. The first one's examples were of one slow chain. No verdict is wrong.
 
 **Cause.** A replay begins with an empty `PathModel`, so a MAC that was only just confirmed may not be again. A tester (a model) had each round begin with an empty one. The three runs then had the same count of clean blocks, 324 fewer than with the model (1 run each).
 Two to four blocks still differed, but were intact in both. Those that we read in another run differed between `timing_noise` and `too_few_carriers`.
 
 | Option | Verdict |
 |---|---|
-| Learn nothing across rounds | It costs ten times what a handoff does, and all the time. |
+| Learn nothing across rounds | It costs more than a handoff does, and all the time. |
 | Save the model with the checkpoint | It has 5 KB, and only a slow chain needs it, whose checkpoint is far smaller. It must be the model as of the oldest untold round. |
 | Save only its usual delay and deviation | Not tried. It would make the difference rarer, and not end it. |
 | Let the benchmark pass with `marginal` verdicts | That mends nothing. |

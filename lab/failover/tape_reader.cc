@@ -123,6 +123,7 @@ void TapeReader::hear_verdict(std::string_view line) {
   next_value(rest, R"("first_time":")");
   const std::string_view times_onward = rest;
   const Nanos last = or_throw(parse_time(next_value(rest, R"("last_time":")"))) - kTapeWallOffset;
+  const std::string_view times(times_onward.begin(), rest.begin() + rest.find('"'));
   list.totals.packets += listed.flow == kStrayFlow ? 0 : packets;
   const uint64_t policy_drops = next_number(rest, R"("policy_drops":)");
   list.totals.policy_drops += policy_drops;
@@ -138,6 +139,7 @@ void TapeReader::hear_verdict(std::string_view line) {
   const std::hash<std::string_view> hash;
   listed.block_digest = packets;
   if (listed.flow != kStrayFlow) listed.block_digest += hash({times_onward.begin(), rest.begin()});
+  if (listed.flow != kStrayFlow) listed.extent_digest = packets + hash(times);
   listed.digest = hash({line.begin() + outcome_at, times_onward.begin()});
   listed.state = clean ? ListedVerdict::kClean : ListedVerdict::kIntact;
   if (!clean && !intact) read_in_full(line, listed, list);

@@ -22,16 +22,19 @@ std::string_view describe(const ListedVerdict& verdict, const VerdictList& list)
 // Whether a function let a packet out just after one that it blocked, or just before, is within the clocks'
 // errors. untruths() holds each run to what was done.
 bool is_silence_or_block(const ListedVerdict& one, const ListedVerdict& other) {
-  return one.is_silent && other.has_policy_drops && other.state <= ListedVerdict::kIntact;
+  return one.extent_digest == other.extent_digest && one.is_silent && other.has_policy_drops &&
+         other.state <= ListedVerdict::kIntact;
 }
 
 // `expected` is null if the reference has no such block.
 uint64_t Differences::* classify(const ListedVerdict* expected, const ListedVerdict& got) {
   if (expected != nullptr && *expected == got) return &Differences::same;
-  if (expected != nullptr && expected->block_digest == got.block_digest &&
-      (std::max(expected->state, got.state) <= ListedVerdict::kIntact ||
-       is_silence_or_block(*expected, got) || is_silence_or_block(got, *expected)))
-    return &Differences::marginal;
+  if (expected != nullptr) {
+    const bool are_intact = expected->block_digest == got.block_digest &&
+                            std::max(expected->state, got.state) <= ListedVerdict::kIntact;
+    if (are_intact || is_silence_or_block(*expected, got) || is_silence_or_block(got, *expected))
+      return &Differences::marginal;
+  }
   return got.state == ListedVerdict::kUnknown ? &Differences::blinded : &Differences::changed;
 }
 

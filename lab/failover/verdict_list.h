@@ -17,6 +17,7 @@ struct ListedVerdict {
   State state = kClean;
   bool is_silent = false;  // Its reason is `function_silent`.
   bool has_policy_drops = false;
+  uint32_t extent_digest = 0;  // Of its packets and times alone.
 
   bool operator==(const ListedVerdict&) const = default;
 };

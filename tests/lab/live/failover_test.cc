@@ -45,11 +45,11 @@ TEST(Differences, N4301_OnlyAPolicyDropOfTheSameBlockMayTakeASilentFunctionsPlac
     differences.add("chain", {{reference}}, {{run}});
     return differences;
   };
-  const ListedVerdict blocked{2, 0, 10, 2, kIntact, false, true};
+  const ListedVerdict blocked{2, 0, 11, 2, kIntact, false, true};
   EXPECT_EQ(between(kSilentBlock, blocked).marginal, 1);
   EXPECT_EQ(between(blocked, kSilentBlock).marginal, 1);
   EXPECT_EQ(between(kSilentBlock, {2, 0, 10, 2, kIntact}).changed, 1);
-  EXPECT_EQ(between(kSilentBlock, {2, 0, 11, 2, kIntact, false, true}).changed, 1);
+  EXPECT_EQ(between(kSilentBlock, {2, 0, 11, 2, kIntact, false, true, 7}).changed, 1);
   EXPECT_EQ(between({2, 0, 10, 1, kUnknown}, blocked).changed, 1);
   EXPECT_EQ(between({2, 0, 10, 2, kClean}, kSilentBlock).blinded, 1);
 }
