@@ -2,10 +2,6 @@
 
 The worst kinds come first. Each entry says how its bug shows, and its cause if that is known.
 
-## Confirmed data is lost
-
-- [N1391](bugs/N1391-local-flood-on-old-kernels.md): Before Linux 6.5 a hold makes a local flood on a starved CPU lose up to 88% of its packets.
-
 ## Tenants' packets are harmed
 
 - [N2323](bugs/N2323-release-overflows-short-shaper.md): The end of a hold can overflow a short queue or a policer that the tagger cannot see, as on another host, so packets are lost and the function is accused.
@@ -18,14 +14,13 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 
 ## Security
 
-- [K83](bugs/K83-held-frames-seen-twice.md): From Linux 6.4 a frame held at tx skips the next interface's generic XDP filter, and a hook that is added during a spell misses held frames.
 - [N4605](bugs/N4605-name-alone-may-still-leak.md): A point that is only a name can still take a stranger's interface.
 
 ## Other wrong answers
 
-- [N4250](bugs/N4250-frame-for-another-stage.md): A frame that its sender addresses past the next stage can still get a finding on a link.
 - [N4606](bugs/N4606-port-changes-before-it-is-seen.md): A port whose name or address changes before the tap has seen it reads absent while it lives.
 - [N4663](bugs/N4663-one-machine-bears-itself-out.md): If a chain's only surviving taps share a machine that stands still while the verifier and the ledger's leader both change, what they miss can read `drop`.
+- [N4751](bugs/N4751-busy-normalizer-that-rejects-is-accused.md): At thousands of packets a second, an honest function with `normalize` can be accused of altering or adding a few packets, above all if it also rejects.
 
 ## Crashes and hangs
 
@@ -68,9 +63,9 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 - [N3380](bugs/N3380-reload-loses-left-chains-log.md): A reload of a witness that was taken out of a chain loses its unread log, so tampering in that backlog gets no finding.
 - [N4151](bugs/N4151-tight-chain-stays-counted.md): A busy chain whose share of `memory_mib` fits its steady load, but no replay, stays counted after one burst.
 - [N4300](bugs/N4300-deed-beside-overflow-only-doubted.md): In a few simulated seeds in 100,000, a deed beside a tap's overflow is only doubted, where the audit wants a finding.
-- [N4661](bugs/N4661-replay-forgets-the-paths-model.md): After a handoff up to 3 blocks in 100,000 are only intact that would have been clean, so `bench failover` exits 1.
-- [N4662](bugs/N4662-flagged-frame-seen-out-of-order.md): A link's change to a packet's envelope can make a second of the next, honest function's blocks `unchecked_change`.
+- [N4661](bugs/N4661-replay-forgets-the-paths-model.md): After a handoff up to 6 blocks in 100,000 are only intact that would have been clean, so `bench failover` exits 1.
 - [N4664](bugs/N4664-joiner-excuses-its-link.md): From an instance's listing until its tap is found up, a drop on the link to its stage is only doubted, though the packet was bound for another instance.
+- [N4692](bugs/N4692-a-ports-lost-race-blinds-the-chain.md): A frame that reaches a new port before its tap does makes about a second of the whole chain `tap_blind`.
 - [U7](bugs/U7-move-trimmed-checkpoint-excuses-injections.md): A function that may hold very many packets can inject with only a doubt for 30 s, after a move or a new key.
 - [U11](bugs/U11-capture-files-fewer-deeds-among.md): In capture files, fewer deeds among a NAT's lookalikes are found than at 207f277: 109, from 138.
 - [U34](bugs/U34-lone-chain-never-clean-beside.md): A lone chain is never clean beside Cilium, nftables ingress, RPS, generic XDP or a switch in user space, or under about 25 packets/s.
@@ -87,6 +82,7 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 - [N1760](bugs/N1760-cutting-shaper-hides-aimed-drops.md): Aimed drops pass for congestion, up to what the queue lost of other traffic, and are then not pushed by default.
 - [N1811](bugs/N1811-injection-leaves-its-block-under-overload.md): Under overload, an injection can leave its block.
 - [N3461](bugs/N3461-key-then-path-uncounts-injections.md): After one lost packet, a new key and then a new path, injections on any hop are shown as sequels with `packets: 0`.
+- [N4691](bugs/N4691-status-stuck-at-a-planned-move.md): `status` says `stuck` for a moment whenever a chain moves, though no verdict is late.
 - [U16](bugs/U16-about-30-s-after-upgrade.md): For about 30 s after an upgrade, a lost core or a move under tampering, real deeds are shown as sequels with packets: 0 and not counted.
 - [U42](bugs/U42-upgrade-raises-up-five-coverage.md): An upgrade raises up to five coverage_lost incidents a chain, and two restarts of 2 s within 30 s make a warning.
 - [U44](bugs/U44-tagger-tcx-program-stays-good.md): A tagger's tcx program stays for good on an interface that moves to another namespace.
