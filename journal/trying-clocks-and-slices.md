@@ -13,7 +13,7 @@ A tester (a model) that wrote none of them had half an hour on four shared cores
 | `simulate` from 94660000000 and 94670000000 | 1,000 seeds | No wrong answer. Five failed by the simulator's own fault: [N4662](bugs/N4662-flagged-frame-seen-out-of-order.md). |
 | Real programs, kernel taps, all four kinds of deed and new keys: the ledger's leader and the verifier killed together; both paused; both killed as an instance joins | 1 run each, 579 deeds | Each deed had a finding, and no other packet had. No clock was doubted. In the join one `modify` was counted as an `inject`. |
 | Real programs: a lost follower during a move (P25) | 6 clusters | Every drop told |
-| `bench failover --runs kill,move --flows 100000 --rate 200000 --seconds 16 --disturb-after 8` | Seeds 3, 4 and 5 | No untrue chain, and nothing skipped, repeated or changed. Up to 98 verdicts were `marginal` ([N4661](bugs/N4661-replay-forgets-the-paths-model.md)), so it exits 1. |
+| `bench failover --runs kill,move --flows 100000 --rate 200000 --seconds 16 --disturb-after 8` | Seeds 3, 4 and 5 | No untrue chain, and nothing skipped, repeated or changed. Up to 98 verdicts were `marginal` ([N4661](bugs/N4661-replay-forgets-the-paths-model.md)), so it exited 1. A last run of seed 3 had no difference at all. |
 
 The first guess about N4662 was a change of the frame's address, and the second a fault of the witness. Both were wrong.
 

@@ -12,7 +12,7 @@ That is `function_silent` if the verifier can tell that the other left first, an
 
 **Fix.** The benchmark counts exactly that pair, in one block, as `marginal`. It also holds each run to the silences that it played: a function may be called silent only for a blocked packet after which it let nothing out for 1.2 s.
 
-**What failed.** The first version compared the two blocks by a digest that covers their policy drops, and so never matched. Its unit test made up the digests, and passed. A real run showed it.
+**What failed.** The first version compared the two blocks by a digest that covers their policy drops, and so never matched. Its unit test made up the digests, and passed. A real run showed it. The one run since had no such pair, so the mended match has not been seen in a real run.
 
 **Not tried.** Both times are on one witness's clock, so the core could compare them with no error. It knows only the verifier's timeline.
 
