@@ -1,6 +1,6 @@
 # N4751: At thousands of packets a second, an honest function with `normalize` can be accused of altering or adding a few packets, above all if it also rejects.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), in simulated time. It ran the stories of `SeededPermissions` at 11,000 packets/s in place of 400. We did not run them on ee3e5331.
@@ -10,6 +10,10 @@ The two findings that we read were on the server's side of new TCP connections, 
 
 With a tap's restart and crashes added, over ten stories had a false `modify` or `inject` there, each with `normalize`, and some without `reject`. One named fragments. None of 131 stories without `normalize` had one.
 
-**Cause.** Not traced. Two stories gave the same findings with the sieve off. We suspect the witness's ties, since many blocks near the findings read `unchecked_change` or `no_evidence`. It is not ruled out that the test's firewall breaks a rule at this rate.
+**Cause.** We guessed at the resets, and were wrong: every accused packet was a bare acknowledgement. While its direction's offset is unknown, a witness guesses which of several left, and later excuses as many as it has guessed.
+That excuse first checks that the packet could be a member. With the offset unknown it assumed 0, which the other direction's known offset then ruled out. So the excuse was never given.
+`reject` made wrong guesses likelier, since an answer that jumps the queue makes all older packets seem overtaken.
 
-**Test.** `SeededStories.Open_N4751_ABusySlowNormalizerThatRejectsGetsNoFinding`.
+**Rule.** An acknowledgement whose offset is unknown rules no member out. The number of excuses is unchanged.
+
+**Test.** `SeededStories.N4751_*` was the expected failure. With the fix, none of 32 stories with `normalize` at that rate had a finding, 18 of them with a restart or a new key. The tester's story with fragments was not kept, so we did not run it.

@@ -120,6 +120,8 @@ bool Interior::take_displaced(const Leaving& left, bool of_any_connection) {
     Header member = family->first;
     if (family->mixed_seq) member.seq = numbers.seq;
     if (family->mixed_ack) member.ack = numbers.ack;
+    // Its own direction may not have shown the offset yet, though the other has.
+    if (family->mixed_ack && (left.way == nullptr || !left.way->ack_offset)) member.flags &= ~kTcpAck;
     const bool may_fit = family->mixed_ends || left.quoted || left.follows ||
                          translations_.fit(member, left, left.time) != Fit::kBreaks;
     if (may_fit && take_displaced(family.get())) return true;

@@ -244,9 +244,9 @@ TEST(SeededStories, PiecesMayLeaveOutOfOrderAfterASynThatTaughtNothing) {
   EXPECT_THAT(Story(1231, Deed::kNone, 0.0005).findings, testing::IsEmpty());
 }
 
-TEST(SeededStories, Open_N4751_ABusySlowNormalizerThatRejectsGetsNoFinding) {
+TEST(SeededStories, N4751_ABusySlowNormalizerThatRejectsGetsNoFinding) {
   const Story story(6, Deed::kNone, 0, 140 * kMicrosecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(story.findings, testing::IsEmpty()), "modify firewall");
+  EXPECT_THAT(story.findings, testing::IsEmpty());
 }
 
 }  // namespace
