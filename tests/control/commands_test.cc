@@ -5,6 +5,7 @@
 #include "control/chain_settings.h"
 #include "control/directory.h"
 #include "control/earlier.h"
+#include "control/edit.h"
 #include "control/limits.h"
 #include "control/news.h"
 #include "control/protocol.h"
