@@ -20,7 +20,6 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 
 - [N4606](bugs/N4606-port-changes-before-it-is-seen.md): A port whose name or address changes before the tap has seen it reads absent while it lives.
 - [N4663](bugs/N4663-one-machine-bears-itself-out.md): If a chain's only surviving taps share a machine that stands still while the verifier and the ledger's leader both change, what they miss can read `drop`.
-- [N4751](bugs/N4751-busy-normalizer-that-rejects-is-accused.md): At thousands of packets a second, an honest function with `normalize` can be accused of altering or adding a few packets, above all if it also rejects.
 
 ## Crashes and hangs
 

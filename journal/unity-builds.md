@@ -19,3 +19,6 @@ A review of ee3e5331 had found that the front end takes 58% of a small file's ti
 - GCC's `-Wmaybe-uninitialized` fired on sound code once a callee was in the same batch, and would come and go with the batches. It is off, and clang-tidy's analyser does that job.
 - clang-tidy needs one command for each file, and a batch hides a missing include. The `lint` preset has no batches, so it serves both.
 - A batch names its files by absolute path, so ccache misses in its direct mode across checkouts. It still hits after preprocessing, given `-ffile-prefix-map`.
+- We broke one dependency. `OBJECT_DEPENDS` on the file that embeds the kernel programs does not pass to its batch, so a change in a program alone was not linked in. A developer (a model) lost time on that before ee0b66ce mended it.
+
+On an idle machine of 32 cores, `make` went from 242 s to 95 s, in one run each. The first had the packages to install too, so the gain is overstated.
