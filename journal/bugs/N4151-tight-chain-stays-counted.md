@@ -11,4 +11,8 @@ Its drops are told, but for those at the seams, and its blocks read `tap_blind`.
 **Tried.** Pausing the exit's feed at 65,000 packets, and lending twice the share. Neither was enough. We think that the half second after a gap, which is not sifted, then reaches the core all at once.
 Skipping to the present fits, and was what it did before. It loses the drops of the last 3.5 s, so a link could hide some in each spell.
 
+**Tried again,** by a tester (a model). The backlog's run summaries alone hold 21 MB of that chain's 32, since a tap gives them all in one answer. The exit's packets add 5 MB with each answer.
+We paused the exit once its unworked packets took an eighth of the share. The chain still relapsed with 64, 96, 128 and 192 MiB, so that went again. What holds the rest was not traced.
+A pause from inside the answer also loses that answer's progress, and stalls the chain.
+
 **Test.** `BusyChain.Open_N4151_*`, which is expected to fail.

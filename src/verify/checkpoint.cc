@@ -44,6 +44,7 @@ enum Part : uint8_t {
   kRecorded = 8,
   kLeftovers = 16,
   kCounted = 32,
+  kToldDrops = 64,
   kOthers = 128
 };
 
@@ -180,6 +181,29 @@ void read_old_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
   in.take(in.left());
 }
 
+// Before format 7 none is listed. A core tells no drop before the packet's limit.
+constexpr Nanos kUnlistedDropsBefore = decide::kTick - decide::kOvertakenLimit;
+
+void write_told_drops(Writer& out, const ToldDrops& told) {
+  out.zigzag(tap::ceil_to(told.since, kMillisecond) / kMillisecond);
+  out.varint(told.packets.size());
+  for (const auto& [key, count] : told.packets) {
+    out.zigzag(tap::ceil_to(key.first, kMillisecond) / kMillisecond);
+    out.fixed(key.second, 1);
+    out.varint(std::min<int64_t>(count, UINT32_MAX));
+  }
+}
+
+ToldDrops read_told_drops(Reader& in) {
+  const auto time = [&] { return read_time(in, kFarthestFromNow / kMillisecond) * kMillisecond; };
+  ToldDrops told{time()};
+  for (size_t left = in.count(); left > 0; --left) {
+    const std::pair<Nanos, size_t> key{time(), in.fixed(1)};
+    told.packets[key] = static_cast<uint32_t>(in.varint());
+  }
+  return told;
+}
+
 // Returns whether those of other taggers follow.
 bool read_own_part(Reader& in, uint8_t format, size_t points, Checkpoint& checkpoint) {
   checkpoint.settings_version = in.varint();
@@ -209,6 +233,8 @@ bool read_own_part(Reader& in, uint8_t format, size_t points, Checkpoint& checkp
                    in.varint(),
                    read_time(in, kFarthestFromNow)};
   });
+  if (format < 7) checkpoint.told_drops.since = kUnlistedDropsBefore;
+  if (format >= 7 && (parts & kToldDrops) != 0) checkpoint.told_drops = read_told_drops(in);
   return (parts & kOthers) != 0;
 }
 
@@ -247,6 +273,13 @@ void read_numbers(Reader& in, uint8_t format, Mark& mark) {
 const Mark* Mark::of_tagger(uint8_t number) const {
   const auto other = std::ranges::find(others, number, &Mark::instance);
   return number == instance ? this : other != others.end() ? &*other : nullptr;
+}
+
+std::optional<Nanos> Checkpoint::present_in(decide::Source source, LogId log) const {
+  if (const Counted* count = counted_of(source))
+    return count->log == log ? std::optional(count->time) : std::nullopt;
+  const recover::Place::Point* point = place.cursors_only ? nullptr : place.find(source);
+  return point != nullptr && point->log == log ? std::optional(point->now + point->error) : std::nullopt;
 }
 
 std::string encode(const Mark& mark) {
@@ -295,7 +328,7 @@ std::string encode(const Checkpoint& checkpoint) {
       (checkpoint.blocks.empty() ? 0 : kBlocks) | (checkpoint.findings.empty() ? 0 : kFindings) |
       (checkpoint.strays.empty() ? 0 : kStrays) | (checkpoint.recorded_until.empty() ? 0 : kRecorded) |
       (checkpoint.leftovers.parts.empty() ? 0 : kLeftovers) | (checkpoint.counted.empty() ? 0 : kCounted) |
-      (checkpoint.others.empty() ? 0 : kOthers);
+      (checkpoint.others.empty() ? 0 : kOthers) | (checkpoint.told_drops == ToldDrops() ? 0 : kToldDrops);
   out.fixed(parts, 1);
   if ((parts & (kBlocks | kFindings)) != 0) {
     out.zigzag(checkpoint.now / kMillisecond);
@@ -322,6 +355,7 @@ std::string encode(const Checkpoint& checkpoint) {
     out.varint(counted.run);
     out.zigzag(counted.time);
   });
+  if ((parts & kToldDrops) != 0) write_told_drops(out, checkpoint.told_drops);
   write_list(out, checkpoint.others, [&](const Checkpoint& other) { bytes += encode(other); });
   return bytes;
 }

@@ -12,6 +12,7 @@
 #include "verify/notes.h"
 #include "verify/recover/place.h"
 #include "verify/recover/span.h"
+#include "verify/told_drops.h"
 
 // What a chain's next owner needs, as the ledger stores it. docs/internals/handoff.md has the formats.
 namespace cw::verify {
@@ -116,6 +117,11 @@ struct Checkpoint {
   // If there are any, the logs have been counted beyond `place`. A replay passes over that as if it were
   // lost.
   std::vector<Counted> counted;
+
+  ToldDrops told_drops;  // Its times count from the count's present, or else from the core's.
+
+  // That present on the clock of the source's tap, at the latest. Nothing if its cursor is in another log.
+  std::optional<Nanos> present_in(decide::Source source, LogId log) const;
 
   const Counted* counted_of(decide::Source source) const {
     const auto found = std::ranges::find(counted, source, &Counted::source);

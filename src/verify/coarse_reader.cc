@@ -82,7 +82,8 @@ void CoarseReader::save() {
     stray.notes.tell_findings(*verdict);
     options_.on_verdict(*verdict);
   }
-  list_.add_count(std::move(verdict), std::move(report->counted), options_.decided);
+  list_.add_count(std::move(verdict), std::move(report->counted), std::move(report->told_drops),
+                  options_.decided);
 }
 
 }  // namespace cw::verify

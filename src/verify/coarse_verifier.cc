@@ -17,6 +17,13 @@ constexpr Nanos kTimeToProve = 1200 * kMillisecond;
 // A saved core has had some packets from after its present, so no report ends sooner after it.
 constexpr Nanos kCoreAhead = kSecond;
 
+// A core that follows a count excuses the drops of what entered so soon after its last report.
+constexpr Nanos kSeamWidth = 2 * kClockError;
+constexpr Nanos kLongestWaitForSeam = 4 * kSecond;
+
+// The next count reads from so long before the last report, to have its upper bounds by then.
+constexpr Nanos kRunUp = 500 * kMillisecond;
+
 // A function's counts must agree only if it may do nothing, and its settings have not lately changed.
 bool keeps_counts(const recover::Span& span, const decide::Hop& hop, size_t index) {
   if (hop.kind != decide::Hop::kFunction) return !Layout::is_function(index);
@@ -32,13 +39,16 @@ bool CoarseVerifier::can_follow(const recover::Span& span, const Checkpoint& sav
 }
 
 CoarseVerifier::CoarseVerifier(const recover::Span& span, const Checkpoint& saved)
-    : layout_(span.chain()),
+    : saved_(saved),
+      gaps_(span.chain()),
+      shape_(recover::shape_of(span.chain())),
+      layout_(span.chain()),
       steering_(tap::Steering::of(span.chain())),
       settings_version_(span.chain().version()),
       hold_(kStallLimit + span.chain().max_delay_us() * kMicrosecond + kShortStall),
       follows_count_(!saved.counted.empty()) {
   const Marks marks = steering_ ? steering_->marks_in(~Envelope{0}) : 0;
-  for (const decide::Hop& hop : recover::shape_of(span.chain())) {
+  for (const decide::Hop& hop : shape_) {
     const size_t index = hops_.size();
     hops_.push_back({.is_counted = keeps_counts(span, hop, index)});
     // Only the lanes with some of the chain's marks are ever used.
@@ -51,12 +61,6 @@ CoarseVerifier::CoarseVerifier(const recover::Span& span, const Checkpoint& save
       hop.ends.push_back(sources_.size() - 1);
       hop.is_counted &= !span.lacks_instances(source.id.point);
     });
-    if (const Counted* counted = saved.counted_of(source.id)) {
-      source.saved = *counted;
-    } else if (const recover::Place::Point* point = saved.place.find(source.id)) {
-      source.saved = {source.id, point->log, point->run, point->now};
-      source.saved_error = point->error;
-    }
   }
 }
 
@@ -94,12 +98,8 @@ void CoarseVerifier::add_gap(const Source& source, Sides sides, Time time) {
 void CoarseVerifier::start(size_t index, const tap::LogStart& start, Nanos offset, Nanos error) {
   Source& source = sources_[index];
   const Nanos since = start.since > kLongAgo ? start.since + offset + error : kLongAgo;
-  if (source.positions.empty() && source.saved && source.saved->log == start.log) {
-    const Nanos told = source.saved->time + offset + error + source.saved_error;
-    told_until_ = std::max(told_until_, told);
-    // A core tells no drop before the packet's limit, and a count none after its cursors.
-    if (!follows_count_) drops_told_until_ = told_until_ - kOvertakenLimit + decide::kTick;
-  }
+  if (const auto present = saved_.present_in(source.id, start.log); present && source.positions.empty())
+    told_until_ = std::max(told_until_, *present + offset + error);
   source.is_counted = start.settings_version == settings_version_;
   if (has_begun(source)) {
     add_gap(source, kBoth, {source.last, source.is_counted ? since : kForever});
@@ -145,21 +145,22 @@ void CoarseVerifier::add(size_t index, const tap::Tally& tally, Nanos offset, Na
   busiest_second_ = std::max(busiest_second_, packets);
 }
 
-// A lapse does not say of which lanes its packets were, so nothing is proven across it.
+// What a tap missed looks like a drop on the hop above, and an injection on the one below.
 void CoarseVerifier::add(size_t index, const tap::Lapse& lapse, Nanos offset, Nanos error) {
   using enum tap::Lapse::Kind;
   Source& source = sources_[index];
+  if (!gaps_.concerns(source.id, lapse)) return;
   const Time time{lapse.from + offset - error - kSidesSkew, lapse.to + offset + error};
+  const auto excuse_drops = [&](Sides sides, Allowances::Sort sort = Allowances::kUntold) {
+    for_each_hop(source, sides, [&](Hop& hop) { hop.drops.add(time.to + kSidesSkew, lapse.packets, sort); });
+  };
   switch (lapse.kind) {
     case kOverloaded:
     case kElsewhere:
     case kMisaddressed:
       return;
     case kCongested:
-      return for_each_hop(source, kAfter, [&](Hop& hop) {
-        hop.queue_losses.push_back(
-            {time, static_cast<int64_t>(std::min<uint64_t>(lapse.packets, UINT32_MAX))});
-      });
+      return excuse_drops(kAfter, Allowances::kCongestion);
     case kStall:
       source.stall = time.from > source.stall.to
                          ? time
@@ -168,20 +169,40 @@ void CoarseVerifier::add(size_t index, const tap::Lapse& lapse, Nanos offset, Na
       return;
     case kOverflow:
     case kUnchecked:
-      return add_gap(source, kBefore, time);
+      return excuse_drops(kBefore);
     case kSendFailed:
-      return add_gap(source, kAfter, time);
+      return excuse_drops(kAfter);
     case kUnlogged:
     case kDoubt:
+      for_each_hop(source, kAfter, [&](Hop& hop) { hop.injections.add(time.to + hold_, lapse.packets); });
+      return excuse_drops(kBefore);
     case kUnwatched:
     case kRemoved:
       return add_gap(source, kBoth, time);
   }
 }
 
+// If no log goes on from the checkpoint, none has a drop that was told.
+void CoarseVerifier::follow_saved() {
+  if (told_until_ > kLongAgo) told_drops_ = saved_.told_drops.shifted(told_until_);
+  // The saved core goes on after the count, and tells what it had proven.
+  if (told_until_ > kLongAgo && !follows_count_) {
+    if (const Result<decide::Core> core = decide::Core::load(shape_, told_until_, saved_.core)) {
+      for (const auto& [hop, entry] : core->untold_losses()) told_drops_.add(hop, entry.hi, 1);
+    }
+  }
+  saved_ = {};
+  for (const auto& [key, packets] : told_drops_.packets) {
+    if (key.second < hops_.size()) hops_[key.second].drops.add(key.first, packets);
+  }
+}
+
 void CoarseVerifier::advance(Nanos through, Nanos doubt_until, Nanos most) {
   if (std::ranges::any_of(sources_, [](const Source& each) { return each.positions.empty(); })) return;
-  if (now_ == kLongAgo) now_ = std::min(through, told_until_ > kLongAgo ? told_until_ : through) - 2 * hold_;
+  if (now_ == kLongAgo) {
+    follow_saved();
+    now_ = std::min(through, told_until_ > kLongAgo ? told_until_ : through) - 2 * hold_;
+  }
   for (; now_ + kCountEvery <= through && most > 0; most -= kCountEvery) {
     now_ += kCountEvery;
     for (size_t index = 0; index < hops_.size(); ++index) count(index, doubt_until);
@@ -192,9 +213,8 @@ void CoarseVerifier::count(size_t index, Nanos doubt_until) {
   Hop& hop = hops_[index];
   // What a tap missed may be inside the hop for its whole limit.
   std::erase_if(hop.gaps, [&](const Time& gap) { return gap.to < now_ - hold_ - 2 * kCountEvery; });
-  std::erase_if(hop.queue_losses, [&](const QueueLoss& loss) { return loss.time.to < now_ - kLateLimit; });
   if (!hop.is_counted) return;
-  decide::Balance::Rules rules{hold_, doubt_until, told_until_, drops_told_until_};
+  decide::Balance::Rules rules{hold_, doubt_until, told_until_, told_drops_.since};
   for (const size_t end : hop.ends) rules.logged_since = std::max(rules.logged_since, sources_[end].since);
   const bool is_blind = now_ < rules.logged_since ||
                         std::ranges::any_of(hop.gaps, [&](const Time& gap) { return gap.from <= now_; });
@@ -203,12 +223,16 @@ void CoarseVerifier::count(size_t index, Nanos doubt_until) {
     const auto marks = static_cast<Marks>(lane >> tap::Lane::kBits);
     if ((marks & ~sources_.front().wanted.marks) != 0) continue;
     is_blind ? hop.lanes[lane].pass(now_, rules) : hop.lanes[lane].advance(now_, rules, deeds);
-    for (const decide::Balance::Deeds& each : std::exchange(deeds, {})) {
-      if (each.kind == Kind::kDrop) {
+    for (decide::Balance::Deeds& each : std::exchange(deeds, {})) {
+      const bool is_drop = each.kind == Kind::kDrop;
+      const auto [untold, congested] = (is_drop ? hop.drops : hop.injections).take(each.from, each.packets);
+      each.packets -= untold;
+      if (each.packets == 0) continue;
+      if (is_drop) {
         unpaired_drops_ = (now_ > dropped_at_ + 2 * hold_ ? 0 : unpaired_drops_) + each.packets;
         dropped_at_ = now_;
       }
-      found_.push_back({index, marks, each});
+      found_.push_back({index, marks, each, congested});
     }
   }
 }
@@ -234,9 +258,8 @@ Finding CoarseVerifier::finding_of(const Found& found) const {
 void CoarseVerifier::tell(const Found& found, Stray& stray) {
   const decide::Balance::Deeds& deeds = found.deeds;
   int64_t packets = std::min<int64_t>(deeds.packets, INT32_MAX);
-  const auto take = [&](int64_t& most) {
+  const auto take = [&](int64_t most) {
     const int64_t taken = std::min(packets, most);
-    most -= taken;
     packets -= taken;
     return taken;
   };
@@ -247,22 +270,47 @@ void CoarseVerifier::tell(const Found& found, Stray& stray) {
     if (count > 0) stray.notes.add(std::move(finding));
   };
   if (deeds.kind == Kind::kDrop) {
-    for (QueueLoss& loss : hops_[found.hop].queue_losses) {
-      if (loss.time.to >= deeds.from && loss.time.from <= deeds.until + hold_)
-        add(take(loss.packets), false, true);
-    }
+    told_drops_.add(found.hop, deeds.until, packets);
+    add(take(found.congested), false, true);
   } else {
     stray.notes.extras += packets;
-    if (now_ <= dropped_at_ + 2 * hold_) add(take(unpaired_drops_), true, false);
+    const int64_t paired = now_ <= dropped_at_ + 2 * hold_ ? take(unpaired_drops_) : 0;
+    unpaired_drops_ -= paired;
+    add(paired, true, false);
   }
   add(packets, false, false);
   stray.first = std::min(stray.first, deeds.from);
   stray.last = std::max(stray.last, deeds.until + (deeds.kind == Kind::kDrop ? hold_ : 0));
 }
 
+// A core goes on from a report, and tells the later drops. So no drop should be left that may lie on either
+// side of it, whether it is proven or yet to be. One that an earlier report has cut through holds up no
+// other.
+std::optional<Nanos> CoarseVerifier::next_moment() const {
+  const Nanos last = std::max(reported_through_, told_until_);
+  const Nanos earliest =
+      std::max({last + 1, told_until_ + (follows_count_ ? 0 : kCoreAhead), told_drops_.last()});
+  const Nanos latest = now_ - hold_ - kTimeToProve;
+  if (now_ == kLongAgo || latest < earliest) return std::nullopt;
+  Nanos moment = latest;
+  const auto keep_before = [&](Nanos from) {
+    if (from >= last) moment = std::min(moment, from - kSeamWidth);
+  };
+  for (const Hop& hop : hops_) {
+    for (const decide::Balance& lane : hop.lanes) keep_before(lane.drops_untold_since());
+  }
+  std::vector<Found> drops = found_;
+  std::ranges::sort(drops, std::greater(), [](const Found& each) { return each.deeds.until; });
+  for (const Found& each : drops) {
+    if (each.deeds.kind == Kind::kDrop && each.deeds.until > moment) keep_before(each.deeds.from);
+  }
+  if (moment >= earliest) return moment;
+  return latest >= earliest + kLongestWaitForSeam ? std::optional(latest) : std::nullopt;
+}
+
 std::optional<CoarseVerifier::Report> CoarseVerifier::take_report() {
-  const Nanos moment = now_ - hold_ - kTimeToProve;
-  if (now_ == kLongAgo || moment < told_until_ + (follows_count_ ? 0 : kCoreAhead)) return std::nullopt;
+  const Nanos moment = next_moment().value_or(kLongAgo);
+  if (moment == kLongAgo) return std::nullopt;
   reported_through_ = moment;
   Report report;
   std::erase_if(found_, [&](const Found& found) {
@@ -270,9 +318,11 @@ std::optional<CoarseVerifier::Report> CoarseVerifier::take_report() {
     tell(found, report.stray);
     return true;
   });
+  told_drops_.forget_out_of_reach(moment);
+  report.told_drops = told_drops_.saved_at(moment);
   for (Source& source : sources_) {
     std::deque<Position>& positions = source.positions;
-    while (positions.size() > 1 && positions[1].time <= moment) positions.pop_front();
+    while (positions.size() > 1 && positions[1].time <= moment - kRunUp) positions.pop_front();
     report.counted.push_back(positions.front().cursor);
     report.counted.back().time = moment - positions.front().offset;
     std::erase_if(source.packets_by_second,

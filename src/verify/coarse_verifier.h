@@ -5,9 +5,11 @@
 
 #include "decide/balance.h"
 #include "tap/pull.h"
+#include "verify/allowances.h"
 #include "verify/checkpoint.h"
 #include "verify/layout.h"
 #include "verify/limits.h"
+#include "verify/recover/gaps.h"
 
 namespace cw::verify {
 
@@ -38,9 +40,11 @@ class CoarseVerifier {
   struct Report {
     Stray stray;  // Its times are on the timeline.
     std::vector<Counted> counted;
+    ToldDrops told_drops;
   };
 
-  // Nothing until it has counted past what the checkpoint had.
+  // Nothing until it has counted past what the checkpoint had, nor for a while if a drop may lie on either
+  // side of each moment since the last.
   std::optional<Report> take_report();
 
   Nanos reported_through() const { return reported_through_; }
@@ -70,8 +74,6 @@ class CoarseVerifier {
   struct Source {
     decide::Source id;
     tap::Tallying wanted;
-    std::optional<Counted> saved;
-    Nanos saved_error = 0;
     bool is_counted = false;   // Its log is of the right settings.
     bool has_packets = false;  // It has given a tally with its packets.
     Nanos since = kForever;
@@ -81,16 +83,12 @@ class CoarseVerifier {
     std::map<int64_t, int64_t> packets_by_second;
   };
 
-  struct QueueLoss {
-    Time time;
-    int64_t packets;
-  };
-
   struct Hop {
     bool is_counted = false;
     std::vector<size_t> ends;  // The sources that send into it or take from it.
     std::vector<Time> gaps;
-    std::vector<QueueLoss> queue_losses;
+    Allowances drops;
+    Allowances injections;
     std::vector<decide::Balance> lanes;  // By number.
   };
 
@@ -98,6 +96,7 @@ class CoarseVerifier {
     size_t hop;
     Marks marks;
     decide::Balance::Deeds deeds;
+    int64_t congested;  // So many of them.
   };
 
   enum Sides : uint8_t { kBefore = 1, kAfter = 2, kBoth = 3 };
@@ -106,10 +105,15 @@ class CoarseVerifier {
   uint32_t hops_after(const Source& source, Marks marks) const;
   bool has_begun(const Source& source) const;
   void add_gap(const Source& source, Sides sides, Time time);
+  void follow_saved();
+  std::optional<Nanos> next_moment() const;
   void count(size_t index, Nanos doubt_until);
   void tell(const Found& found, Stray& stray);
   Finding finding_of(const Found& found) const;
 
+  Checkpoint saved_;    // Until it has begun.
+  recover::Gaps gaps_;  // Only says which lapses are the chain's.
+  decide::Chain shape_;
   Layout layout_;
   std::unique_ptr<const tap::Steering> steering_;
   uint32_t settings_version_;
@@ -118,8 +122,8 @@ class CoarseVerifier {
   std::vector<Hop> hops_;
   std::vector<Found> found_;
   Nanos now_ = kLongAgo;
-  Nanos told_until_ = kLongAgo;        // The deeds before this may have been told,
-  Nanos drops_told_until_ = kLongAgo;  // but only the drops of what entered before this.
+  Nanos told_until_ = kLongAgo;  // The injections before this may have been told.
+  ToldDrops told_drops_{kLongAgo};
   bool follows_count_;
   Nanos reported_through_ = kLongAgo;
   int64_t busiest_second_ = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "verify/judge.h"
+#include "verify/run_up.h"
 
 namespace cw::verify {
 
@@ -31,6 +32,7 @@ struct Entry {
   Strays strays;
   Attribution attribution;
   Judge judge;
+  RunUp run_up;
 };
 
 using Entries = std::vector<std::unique_ptr<Entry>>;

@@ -156,8 +156,10 @@ void Place::write(Writer& out) const {
     }
   }
   if (cursors_only) return;
-  for (size_t index = 0; index < points.size() && source(index).point == 0; ++index)
+  for (size_t index = 0; index < points.size() && source(index).point == 0; ++index) {
     out.varint(points[index].first_sent);
+    out.varint(points[index].run_up);
+  }
   write_since_format_6(out, *this);
 }
 
@@ -186,8 +188,12 @@ Place Place::read(Reader& in, uint8_t format) {
     before = in.ok() ? point.now : 0;
   }
   if (place.cursors_only) return place;
-  for (size_t index = 0; index < place.points.size() && place.source(index).point == 0; ++index)
-    place.points[index].first_sent = static_cast<int64_t>(read_number(in));
+  for (size_t index = 0; index < place.points.size() && place.source(index).point == 0; ++index) {
+    Point& point = place.points[index];
+    point.first_sent = static_cast<int64_t>(read_number(in));
+    if (format >= 7) point.run_up = in.varint();
+    if (point.run_up > point.run) in.fail();
+  }
   if (format >= 6) {
     read_since_format_6(in, place);
   } else if (read_time(in) != 0) {

@@ -31,6 +31,7 @@ struct Place {
     bool written_off = false;  // The core has had a gap in place of its runs up to the present.
 
     int64_t first_sent = 0;  // A tagger's: the core's place for the first packet of `run`.
+    uint64_t run_up = 0;     // A tagger's: a count begins so many runs before `run`, so its tap keeps those.
 
     LogId later_log = 0;  // If the core has gone on into one that continues `log`.
     LogId last_log() const { return later_log != 0 ? later_log : log; }

@@ -87,6 +87,11 @@ TEST(Checkpoint, FormatSixHasLeftoversWithNoSelectors) {
   Checkpoint expected = full_checkpoint();
   expected.leftovers.parts.front().selectors.clear();
   std::string bytes = encode(expected);
+  // Nor has it the tagger's run-up, or a list of told drops.
+  Checkpoint with_run_up = expected;
+  with_run_up.place.points.front().run_up = 1;
+  bytes.erase(std::ranges::mismatch(bytes, encode(with_run_up)).in1);
+  expected.told_drops.since = -350 * kMillisecond;
   bytes.front() = 6;
   bytes.pop_back();
   const Result<Checkpoint> read = decode_checkpoint(bytes);

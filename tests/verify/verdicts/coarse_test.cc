@@ -135,6 +135,64 @@ TEST_P(Seams, TellNoDropTwice) {
   EXPECT_GE(told, kDrops - 60) << "See N4150 for the rest";
 }
 
+// The links drop single packets, at another phase in each case, through the seams of one spell or of many. In
+// some cases the verifier crashes in the spell. A quiet chain's drops are dated roughly, so they are fewer.
+class SparseDrops : public Coarse, public testing::WithParamInterface<std::tuple<int, bool>> {};
+INSTANTIATE_TEST_SUITE_P(, SparseDrops, testing::Combine(testing::Range(0, 26), testing::Bool()));
+
+TEST_P(SparseDrops, N4780_AreEachToldOnce) {
+  const auto [phase, is_busy] = GetParam();
+  const Nanos apart = is_busy ? 500 * kMicrosecond : 10 * kMillisecond;
+  const int every = is_busy ? 39 : 104;
+  const int crash = phase % 3 == 0 ? 125 + 9 * phase : 0;
+  PlayedChain::Counts done;
+  const std::array links{"tagger>firewall", "firewall>ids", "ids>dpi", "dpi>exit"};
+  for (int step = 0; step < 520; ++step) {
+    const bool is_starting = step >= crash && step < crash + 20;
+    if (step == 120 || (step > 120 && phase % 2 == 0 && !is_starting && !is_coarse() && step % 10 == 0))
+      give_up(*chain_.verifier);
+    if (crash > 0 && step == crash) chain_.verifier->restart();
+    if (const int link = (step + phase * every / 26) % every; link < 4) {
+      drop(2 * link);
+      ++done[std::string("drop ") + links.at(link)];
+    }
+    send(50 * kMillisecond, apart);
+  }
+  send(8 * kSecond, apart);
+
+  uint64_t untold = 0;
+  PlayedChain::Counts told = chain_.findings();
+  EXPECT_EQ(told.size(), done.size());
+  for (const auto& [what, packets] : done) {
+    EXPECT_LE(told[what], packets) << what;
+    untold += packets - told[what];
+  }
+  EXPECT_LE(untold, phase == 0 && !is_busy ? 1 : 0) << "N4150: two drops in one quiet lane";
+}
+
+// A witness misses two packets a second.
+TEST(CoarseLapses, N4781_HideNoMoreDropsThanTheyLostPackets) {
+  PlayedChain chain(1, {}, [](pb::Chain& settings) {
+    settings.mutable_functions(0)->mutable_witness()->add_points("in:tx");
+    settings.mutable_functions(0)->mutable_witness()->add_points("out:rx");
+  });
+  uint32_t sent = 0;
+  const auto send = [&](Nanos time) {
+    chain.send([&](uint32_t) { return PlayedChain::packet(sent++); }, 500 * kMicrosecond, time);
+  };
+  send(6 * kSecond);
+  give_up(*chain.verifier);
+  chain.misses = [seen = 0]() mutable { return ++seen % 2001 == 0; };
+  chain.play = [](size_t hop, const Datagram& datagram) {
+    const uint32_t serial = PlayedChain::serial(datagram);
+    return (hop == 0 && serial == 13'500) || (hop == 2 && serial == 14'500);
+  };
+  send(3 * kSecond);
+  chain.misses = [] { return false; };
+  send(14 * kSecond);
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop firewall>ids", 1), Pair("drop tagger>firewall", 1)));
+}
+
 TEST_F(Coarse, DoesNotTellABlackHoleTwice) {
   send(6 * kSecond);
   const uint32_t before = sent_;
@@ -190,6 +248,60 @@ TEST_P(CoarseHistories, AccuseNoHopOfMoreThanItDropped) {
   for (const auto& [what, packets] : told_in(rig.verdicts())) EXPECT_LE(packets, done[what]) << what;
 }
 
+// All at once: links tamper, a queue overflows, the firewall translates, the IDS drops and sends, taps
+// miss packets, and the last link reorders, while keys change, clocks step and nodes fail. The audit goes by
+// the tagger's wall clock, so that one stays.
+TEST_P(CoarseHistories, AccuseNoHopOfMoreThanItDidAmidAllTroubles) {
+  const int seed = GetParam();
+  sim::Dice dice(seed);
+  const auto maybe = [&](double value) { return dice.chance(0.5) ? value : 0; };
+  Rig rig({.seed = static_cast<uint64_t>(seed),
+           .rate = 20.0 * (1 << seed % 7),
+           .path = {.loss = 0,
+                    .reorder = maybe(0.01),
+                    .spread = static_cast<Nanos>(maybe(5 * kMillisecond)),
+                    .ips_drops = maybe(0.01),
+                    .translation = static_cast<Translation>(dice.below(3))},
+           .tamper = {.attacks = {Attack::kDrop, Attack::kInject, Attack::kReplay}, .packets = maybe(0.001)},
+           .repeats = maybe(0.02),
+           .repeat_patterns = maybe(0.01),
+           .passive = dice.chance(0.5),
+           .has_queue = true,
+           .mishaps = {.failed_sends = maybe(1e-3), .unlogged = maybe(1e-3)}});
+  rig.set_overflow(maybe(1e-3));
+  rig.run_traffic(5 * kSecond);
+  for (int spell = 0; spell < 4; ++spell) {
+    rig.congest(seed % 4 == 0 ? maybe(0.05) : 0);
+    sim::Process& tap = rig.tap(dice.below(5));
+    const auto run = [&](Nanos time) {
+      rig.run_traffic(time);
+      if (dice.chance(0.2)) rig.change_key(100 * kMillisecond);
+      if (dice.chance(0.2))
+        (dice.chance(0.5) ? rig.tap(1 + dice.below(4)) : rig.verifier())
+            .step_wall(dice.between(-kSecond, kSecond));
+    };
+    disturb(rig.world(), rig.verifier(), tap, run, [&] { rig.change_key(kSecond); });
+  }
+  rig.congest(0);
+  rig.world().run_for(20 * kSecond);
+  EXPECT_THAT(rig.finish().kinds_of_wrong,
+              testing::Not(testing::Contains(testing::AnyOf(Audit::kFalseClean, Audit::kSkipped))));
+  EXPECT_LT(rig.lag(), 2 * kSecond);
+  PlayedChain::Counts done{{"tagger>firewall", rig.lost_in_queue()}};
+  for (const History::Act& act : rig.history().acts) ++done[act.where];
+  PlayedChain::Counts told;
+  for (const Verdict& verdict : rig.verdicts()) {
+    for (const Finding& found : verdict.findings) {
+      // A finding that names another place too is held against neither.
+      const auto is_here = [&](const auto& other) {
+        return other.where == found.where || other.kind == Kind::kReroute;
+      };
+      if (std::ranges::all_of(found.others, is_here)) told[found.where] += found.packets;
+    }
+  }
+  for (const auto& [where, packets] : told) EXPECT_LE(packets, done[where]) << where;
+}
+
 std::vector<NetworkRig::Stage> stages_for(int seed) {
   using Stage = NetworkRig::Stage;
   const auto has = [seed](int divisor) { return seed % divisor == 0; };
@@ -235,6 +347,29 @@ TEST(CoarseNetwork, TellsDropsBesideAStandbyAndASelector) {
       1, {{"tagger"}, {.name = "fw", .instances = 2}, {.name = "ids", .select = {"udp"}}, {"exit"}}, 5000);
   rig.steer(1, {0});
   EXPECT_EQ(drops_told(rig).size(), 3);
+}
+
+// The list of instances changes as well, while the last link drops packets.
+TEST_P(CoarseHistories, AccuseOnlyTheLinksThatTamperWhileInstancesChange) {
+  NetworkRig rig(GetParam(), {{"tagger"}, {.name = "fw", .instances = 2}, {"ids"}, {"exit"}},
+                 50 << GetParam() % 5);
+  rig.steer(1, {0});
+  rig.run_traffic(5 * kSecond);
+  for (int spell = 0; spell < 4; ++spell) {
+    bool has_changed = false;
+    const auto run = [&](Nanos time) {
+      rig.tamper({Kind::kDrop, 3});
+      rig.run_traffic(time);
+      if (std::exchange(has_changed, true)) return;
+      spell % 2 == 0 ? rig.list(1, {0}, 100 * kMillisecond) : rig.list(1, {0, 1}, 100 * kMillisecond);
+    };
+    disturb(rig.world(), rig.verifier(), rig.tap(static_cast<int>(rig.world().dice().below(4)), 0), run,
+            [&] { rig.change_key(); });
+  }
+  rig.world().run_for(15 * kSecond);
+  rig.finish();
+  EXPECT_THAT(told_in(rig.verdicts()), testing::Each(Pair("drop ids>exit", testing::Le(12))));
+  EXPECT_LT(rig.lag(), 2 * kSecond);
 }
 
 TEST(CoarseNetwork, Open_N4150_TellsDropsBetweenBusyInstances) {

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "verify/recover/recovery.h"
+#include "verify/told_drops.h"
+
+namespace cw::verify {
+
+// Where a count should begin in a tagger's log. A replay needs only the open blocks, but a count proves no
+// drop among its first packets.
+class RunUp {
+ public:
+  explicit RunUp(LogId log = 0) : log_(log) {}
+
+  // `present` is the core's.
+  void note(const recover::SentRun& sent, Nanos present) {
+    if (sent.new_log != 0) *this = RunUp(sent.new_log);
+    const Nanos time = sent.last + sent.offset;
+    if (sent.count == 0 || (!starts_.empty() && time < starts_.back().time + kGrain)) return;
+    starts_.erase(starts_.begin(), first_in_reach(present));
+    starts_.push_back({time, sent.run});
+  }
+
+  // How many runs before that one.
+  uint64_t before(LogId log, uint64_t run, Nanos present) const {
+    const auto first = first_in_reach(present);
+    return log == log_ && first != starts_.end() ? run - std::min(run, first->run) : 0;
+  }
+
+ private:
+  static constexpr Nanos kGrain = 250 * kMillisecond;
+
+  struct Start {
+    Nanos time;
+    uint64_t run;
+  };
+
+  std::vector<Start>::const_iterator first_in_reach(Nanos present) const {
+    return std::ranges::lower_bound(starts_, present - ToldDrops::kReach, {}, &Start::time);
+  }
+
+  LogId log_;
+  std::vector<Start> starts_;
+};
+
+}  // namespace cw::verify
