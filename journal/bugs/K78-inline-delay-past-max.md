@@ -22,9 +22,8 @@ percentile. So those runs were too noisy to tell the two apart, and the requirem
 
 **Tests while it was open.** `SparseEntryTapTest.Open_K78_LeavesRoomForAWakeUpThatIsOnlyNowAndThenLate`, which that fix passed, and `EntryTapTest.Open_K78_NoPacketWaitsPastMaxDelayThoughATurnIsNowAndThenSlow`.
 
-**Cost.** None.
-
 **Second fix.** Holds leave room for the third worst of the last 256 wake-ups, so one or two stalls shorten nothing, and N561's test still passes. Lateness past that, or past a third of `max_delay`, is what promise 1 calls a stall.
 
 **Test.** The first of those passes now. The second had a turn of 2.5 ms, which is such a stall, so `EntryTapTest.K78_APacketWaitsPastMaxDelayOnlyForAsLongAsTheTaggerStalls` replaces it and bounds the excess.
 A model that did not write it checked that: it holds every prompt turn to `max_delay`, and a slow one to its own excess.
+It leaves out the first 10,000 turns, in which the tagger learns its lateness. This entry has no figures of the second fix on the real programs.

@@ -1,6 +1,6 @@
-# N1391: Before Linux 6.5 a hold makes a local flood on a starved CPU lose up to 88% of its packets.
+# N1391: Before Linux 6.5, a local flood that outranks `ksoftirqd` and begins during a spell can lose packets to the hold.
 
-Status: fixed
+Status: open
 Class: LOSS
 
 **Found by.** A developer (a model), on Linux 6.1 under emulation. A reviewer (a model) filed it, and ran nothing there.
@@ -65,3 +65,6 @@ It seems that any work in the softirq makes that likelier. So on that kernel the
 **Cost.** On such a kernel, a chain whose senders are in a heavy cgroup, as a large Kubernetes node's pods may be, can read `timing_noise`. Debian's own slices have the usual weight.
 
 **Test.** `HarmTest.N1391_*` and `CgroupHarmTest.N1391_*`, in `make test-kernel`. They were not run without the rule in their present form.
+
+**Reopened again.** [A second model](../test-reviews-holds-and-last-fixes.md) read this entry when it said `fixed`, under the title "Before Linux 6.5 a hold makes a local flood on a starved CPU lose up to 88% of its packets".
+The rule mends a flood that is already running. What remains is the same loss, from the same cause, and has no test. Its rate with spells of 3 ms was not measured under this rule. Step 5 would support a limit, but the requirements list none.
