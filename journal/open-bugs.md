@@ -2,6 +2,10 @@
 
 The worst kinds come first. Each entry says how its bug shows, and its cause if that is known.
 
+## Confirmed data is lost
+
+- [N1391](bugs/N1391-local-flood-on-old-kernels.md): Before Linux 6.5, a local flood that outranks `ksoftirqd` and begins during a spell can lose packets to the hold.
+
 ## Tenants' packets are harmed
 
 - [N2323](bugs/N2323-release-overflows-short-shaper.md): The end of a hold can overflow a short queue or a policer that the tagger cannot see, as on another host, so packets are lost and the function is accused.
@@ -14,6 +18,7 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 
 ## Security
 
+- [K83](bugs/K83-held-frames-seen-twice.md): For a moment after a hook is added on another interface, newly held frames can still skip it.
 - [N4605](bugs/N4605-name-alone-may-still-leak.md): A point that is only a name can still take a stranger's interface.
 
 ## Other wrong answers
