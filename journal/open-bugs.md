@@ -45,6 +45,7 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 - [N1812](bugs/N1812-one-verifier-falls-behind-500000-flows.md): One verifier falls behind 500,000 flows.
 - [N1910](bugs/N1910-apply-stalls-group-0.md): an `apply` that touches many busy taps in the kernel costs group 0 its leader.
 - [N2924](bugs/N2924-overload-costs-neighbours-coverage.md): Beside a lasting flood, other tenants keep 80 to 100% of their timely coverage, where they should keep 99%.
+- [N4000](bugs/N4000-counting-costs-neighbours-coverage.md): Since verifiers count and no longer shed, an overloaded server's other tenants keep only 59 to 74% of their timely coverage.
 - [U30](bugs/U30-750-servers-outside-faults-timely.md): On 750 servers, outside faults, timely coverage was 92.4% and 0.6% of verdicts took over 2 s.
 
 ## Needlessly unverifiable
@@ -103,6 +104,7 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 - [N1804](bugs/N1804-first-block-names-no-connection.md): in the full fleet run, the checker could not match some blocks to packets.
 - [N1805](bugs/N1805-the-last-promise-check.md): five of the last eight live checks had violations.
 - [N1952](bugs/N1952-live-check-and-keepalives.md): two counts in streams of keepalives do not fit the live check.
+- [N4001](bugs/N4001-ovn-pilot-is-never-clean.md): `make pilot` fails its OVN scenario, whose blocks are intact and never clean.
 - [U18](bugs/U18-two-starved-live-runs-each.md): Two starved live runs each had one wrong verdict about a drop that was never traced.
 - [U46](bugs/U46-checkers-keep-excuses-wider-than.md): The checkers keep excuses that are wider than their proofs or the promises.
 - [U48](bugs/U48-ci-passes-tests-skipped-want.md): CI passes with tests skipped for want of root, SCTP, BIG TCP, Linux 6.6 or the shared captures, since only make test-unskipped fails on a skip.

@@ -95,3 +95,18 @@ The audit objected to four of the 211:
 
 **N4750's cost** did not show: `--chains 1 --rate 300000` took 316, 294 and 267 ns before, and 290, 268 and 310 after, on a loaded machine.
 One of 20 seeds of `simulate` (777013) read `identical_copies` for a packet of which no copy was harmed. It did so before that mend too, and we did not trace it.
+
+## On an idle machine
+
+Three alternating runs of ee3e5331 and db3fbd5a, on 32 EPYC cores. The later one has every fix of that day, and not only slices.
+
+| | ee3e5331 | db3fbd5a |
+|---|---|---|
+| Typical: thousands covered a core | 27.8, 26.3, 24.6 | 27.7, 26.9, 25.0 |
+| Busy: the same | 98, 88, 76 | 100, 102, 93 |
+| Its timely coverage, % | 99.8, 96.9, 95.7 | 98.7, 99.9, 99.5 |
+| 500,000 flows: slowest verdict, s | 9.3, 8.5, 10.4 | 1.9, 2.1, 2.0 |
+| Killed: behind, s | 12.5, 12.0, 14.5 | 9.5, 12.2, 9.6 |
+| Killed: changed verdicts | 10, 33, 22 | 0, 0, 0 |
+
+So slices cure the lateness, and hardly move what a server of many quiet chains costs. Three later runs at a2b165a1, on another such machine, gave 3.5, 2.0 and 3.0 s for the slowest verdict. We do not know whether the machine or the commits between made that worse.
