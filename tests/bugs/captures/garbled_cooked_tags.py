@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """libpcap garbles VLAN tags in a cooked capture. `verify` must name that cause, and accuse nobody.
 
-Each tagged packet is captured garbled on the trunk, alone or beside a sound frame from the VLAN's own interface. Control: the tags are sound.
+Each tagged packet is captured garbled on the trunk, alone or beside a sound frame from the VLAN's own interface.
+Control: the tags are sound.
 """
 # Fixed: P35
 # Fixed: P35 --control

@@ -1,4 +1,4 @@
-"""The kernel has no macvlan module, so the tagger can hold nothing and no block is clean. `status` must not say `healthy`.
+"""With no macvlan module the tagger can hold nothing, so no block is clean. `status` must not say `healthy`.
 
 A preloaded library misspells that kind in each request, which Linux then refuses as it would without the module.
 With --control it is not loaded.
