@@ -8,6 +8,7 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 
 ## Tenants' packets are harmed
 
+- [N2180](bugs/N2180-short-merged-frame-is-lost.md): If neither its sender's SYN nor the link that it came by shows the sender's MTU, an inline tagger leaves a merged TCP frame of 1,451 to 1,500 bytes uncut, so that a later link loses it.
 - [N2323](bugs/N2323-release-overflows-short-shaper.md): The end of a hold can overflow a short queue or a policer that the tagger cannot see, as on another host, so packets are lost and the function is accused.
 - [U23](bugs/U23-busy-kernel-tagger-adds-6.md): A busy kernel tagger adds 6.7 to 8.6 ms at p99 against a max_delay of 3, and a shared train holds other tenants' packets, even with carries = "none".
 

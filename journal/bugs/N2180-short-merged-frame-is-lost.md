@@ -1,6 +1,6 @@
 # N2180: If neither its sender's SYN nor the link that it came by shows the sender's MTU, an inline tagger leaves a merged TCP frame of 1,451 to 1,500 bytes uncut, so that a later link loses it.
 
-Status: fixed
+Status: open
 Class: HARM
 
 **Found by.** A developer (a model), running the script of U45 again after its fix.
@@ -24,7 +24,7 @@ then hand the socket the same bytes, and Linux tells it no segment size. Promise
 
 **Review,** by a second model. It stays open. The proof is about a UDP socket, and not about what the tap can learn. The kernel knows the segment size, and the project's own kernel programs read it (`gso_size`). A packet socket can give it too. Without such rights, a setting could state the senders' MTU. None of these was tried.
 
-**Third fix.** A sender whose MTU nothing has shown is taken to have 1,450. Its unfinished frames over that are cut, as its frames over 1,500 always were.
+**Third fix, since undone.** A sender whose MTU nothing has shown is taken to have 1,450. Its unfinished frames over that are cut, as its frames over 1,500 always were.
 
 | Option | Result |
 |---|---|
@@ -32,8 +32,10 @@ then hand the socket the same bytes, and Linux tells it no segment size. Promise
 | Read `gso_size` from a packet socket | Inline taps would need the rights that they exist to do without. |
 | Cut only what the tagger's own next link cannot carry | A later, narrower link still loses it. |
 | Let a tap fragment what does not fit | RFC 7348 forbids that, and fragments are reordered. |
-| **Cut when in doubt** | No packet is lost. A whole segment of 1,451 to 1,500 bytes may be cut for nothing. |
+| Cut when in doubt | No packet is lost. A whole segment of 1,451 to 1,500 bytes may be cut for nothing. |
 
 **Cost.** That departs from "byte for byte" for a sender that leaves its checksums to an offload, until the tagger sees one of its SYNs. We first refused it for that reason. But the tagger already cuts all of such a sender's merged frames to 1,280, and those are most of its bulk traffic.
 
 **Test.** `Unmerger.N2180_AMergedFrameFitsATunnelThoughNoSynWasSeen`, which was the expected failure. The test of the link's MTU now sends a SYN first, since without one both of its cases are cut.
+
+**Undone.** That fix was db3fbd5a. A reviewer (a model) objected that it cuts whole segments against promise 1, which the requirements do not allow. The code and tests are as in ee3e5331, and `Unmerger.Open_N2180_*` is again expected to fail.

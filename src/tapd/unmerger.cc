@@ -195,8 +195,8 @@ Unmerger::Cut Unmerger::find_cut(const tap::Arrival& arrival) {
   if (!is_tcp(packet) || packet.body.size() <= kTunnelMtu) return {};
   const size_t sender = sender_of(*vni, packet);
   const auto [known, mtu] = mtus_[sender % mtus_.size()];
-  // A segment that is cut for nothing still arrives, and a merged frame that is left whole may not.
-  const bool is_long = (known != sender || packet.body.size() > mtu) && packet.payload < kSafeMtu / 2;
+  const bool is_long =
+      packet.body.size() > (known == sender ? mtu : kEthernetMtu) && packet.payload < kSafeMtu / 2;
   return {is_long && was_left_to_offload(*vni, packet) ? kSafeMtu - packet.payload : 0};
 }
 
