@@ -8,7 +8,7 @@
 #include "os/clock.h"
 #include "os/files.h"
 #include "packet/bytes.h"
-#include "survey.pb.h"
+#include "control.pb.h"
 
 namespace cw::kernel {
 namespace {
