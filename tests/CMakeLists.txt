@@ -20,8 +20,6 @@ endif()
 set(cluster_folders access cli faults live setup)
 # These use real sockets and clocks.
 set(socket_folders gateway kernel lab net os tapd)
-# These have simulations that take a minute, so they start early too.
-set(slow_folders control decide raft verdicts verify)
 # These need only the lab's models.
 set(model_folders captures fuzz kernel net networks os packet permit raft store verdicts)
 # These are named after a library, and need the whole lab.
@@ -64,11 +62,13 @@ foreach(path ${paths})
   if(folder STREQUAL kernel)
     list(APPEND properties PROCESSOR_AFFINITY ON)
   endif()
-  if(folder IN_LIST slow_folders)
+  if(folder STREQUAL raft)  # Its spin models take minutes.
     list(APPEND properties COST 240)
   endif()
   gtest_discover_tests(${folder}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120 PROPERTIES ${properties})
 endforeach()
+
+set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/costs.cmake)
 
 if(CMAKE_BUILD_TYPE STREQUAL "Fuzz")
   add_executable(fuzzer fuzz/libfuzzer/main.cc fuzz/http_requests.cc fuzz/ledger_commands.cc fuzz/lying_tap.cc
