@@ -11,7 +11,9 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) * 2 )))
 export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 
-.PHONY: all demo test test-programs check test-unskipped sanitize sanitize-programs sanitize-logic sanitize-real-time fuzz lint format package test-package test-kernel pilot drill configure promtool clean
+.PHONY: all configure demo promtool check lint format package pilot drill clean fuzz fuzz-programs \
+  test test-programs test-most test-hooks test-finds test-unskipped test-package test-kernel \
+  sanitize sanitize-programs sanitize-logic sanitize-sockets sanitize-hooks
 .NOTPARALLEL:
 
 all: configure
@@ -46,14 +48,20 @@ test-programs: configure promtool build/unpacked/usr/sbin/rsyslogd build/oidc/no
 	@tools/install-packages test
 	cmake --build build -j $(JOBS)
 
-# The kernel's tests have a pass to themselves, in which no two share a CPU. So have the scripts of open bugs, some of
-# which flood the machine.
-CTEST = tools/check-disk && ctest --output-on-failure --timeout 600
+# The tests of the kernel's hooks have a pass to themselves, in which no two share a CPU. So have the scripts of open
+# bugs, some of which flood the machine. Each pass leaves a report of its name. `make -k` goes on after one that fails.
+CTEST = tools/check-disk && ctest --output-on-failure --timeout 600 --output-junit $@.xml
 KERNEL_PASS = -L '^kernel$$' -j $(shell nproc)
-test: test-programs
-	$(CTEST) --test-dir build -j $(TEST_JOBS) -LE '^(finds|kernel)$$' --output-junit tests.xml
-	$(CTEST) --test-dir build $(KERNEL_PASS) --output-junit kernel-tests.xml
-	$(CTEST) --test-dir build -j $(TEST_JOBS) -L '^finds$$' --output-junit open-bugs.xml
+test: test-most test-hooks test-finds
+
+test-most: test-programs
+	$(CTEST) --test-dir build -j $(TEST_JOBS) -LE '^(finds|kernel)$$'
+
+test-hooks: test-programs
+	$(CTEST) --test-dir build $(KERNEL_PASS)
+
+test-finds: test-programs
+	$(CTEST) --test-dir build -j $(TEST_JOBS) -L '^finds$$'
 
 # Before a commit: the tests that start no cluster, and the linters on what has not been pushed.
 check: SINCE ?= $(shell git merge-base HEAD '@{upstream}' 2>/dev/null || echo HEAD)
@@ -64,8 +72,7 @@ check: test-programs lint
 
 # For a release. A test that this machine had to skip fails it.
 test-unskipped: test
-	tools/check-skips build/tests.xml
-	tools/check-skips build/kernel-tests.xml
+	tools/check-skips build/test-most.xml build/test-hooks.xml build/test-finds.xml
 
 # The tests of the product's libraries, under AddressSanitizer and UndefinedBehaviorSanitizer. The spin model
 # runs none of their code.
@@ -73,7 +80,7 @@ UNITS := $(filter-out cli,$(filter $(notdir $(wildcard src/*)),$(notdir $(wildca
 REAL_TIME_UNITS := access gateway net os setup tapd
 any_of = ^($(subst $() ,|,$(1)))$$
 SANITIZED = $(CTEST) --test-dir build-sanitize -j $(TEST_JOBS) --timeout 1500
-sanitize: sanitize-real-time sanitize-logic
+sanitize: sanitize-logic sanitize-sockets sanitize-hooks
 
 sanitize-programs: promtool
 	@tools/install-packages test
@@ -84,15 +91,20 @@ sanitize-logic: sanitize-programs
 	$(SANITIZED) -L '$(call any_of,$(filter-out $(REAL_TIME_UNITS) kernel,$(UNITS)))' -E '^RestartModel\.'
 
 # Those on real sockets and clocks, in passes of their own.
-sanitize-real-time: sanitize-programs
+sanitize-sockets: sanitize-programs
 	$(SANITIZED) -L '$(call any_of,$(REAL_TIME_UNITS))'
+
+sanitize-hooks: sanitize-programs
 	$(CTEST) --test-dir build-sanitize $(KERNEL_PASS)
 
+fuzz-programs:
+	@tools/install-packages build fuzz
+	cmake --preset fuzz
+	cmake --build build-fuzz -j $(JOBS) --target fuzzer
+
 # `make fuzz FUZZ=-runs=0` runs only the seeds.
-fuzz:
-	@tools/install-packages build
-	@tools/install-packages fuzz
-	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) tools/fuzz $(FUZZ)
+fuzz: fuzz-programs
+	tools/fuzz $(FUZZ)
 
 # `make lint SINCE=COMMIT` gives clang-tidy only the files that have changed since.
 lint:

@@ -1,12 +1,18 @@
-# U48: CI passes with tests skipped for want of root, SCTP, BIG TCP, Linux 6.6 or the shared captures, since only make test-unskipped fails on a skip.
+# U48: CI passed with tests skipped for want of root, SCTP, BIG TCP, Linux 6.6 or the shared captures
 
-Status: open
+Status: fixed
 Class: TEST
 
-**Found by.** A model that listed what the documents and tests of 27175e74 admit. What follows is from its list, and is not our own run.
+**Found by.** A model that listed what the documents and tests of 27175e74 admit.
 
-CI passes with tests skipped for want of root, SCTP, BIG TCP, Linux 6.6 or the shared captures, since only `make test-unskipped` fails on a skip.
+**How it showed.** CI ran `tools/check-skips` and ignored its answer. The tool's list had gone out of date unnoticed: it named two reasons that no test gives, and lacked two
+that every run gives. It never saw the reports of the sanitizers or of the open bugs' scripts.
 
-**How to see it.** `git grep GTEST_SKIP`
+**Fix.** `tests/skips.toml` lists each reason for which a test may be skipped, and why. Any other skip, or one with no reason, fails CI in each of its six passes of tests.
+Root, a second CPU, BIG TCP and Linux 6.6 are now required.
 
-**Test.** None can be expected to fail: it is a gap in CI, and no fault of the product's.
+**What is still allowed.** Two of the title's five. CI's kernel has no SCTP, so `make test-kernel` runs that test. The public captures are not in the repository, so only `make test-unskipped`
+requires them. Five reasons say that a race was not set up, and to fail on those would make CI unsteady. CI prints how often each reason was given.
+
+**Test.** By hand, on real reports. The kernel's 433 tests (23 skips) and 119 others that can skip (10) passed the tool. With the captures hidden, 92 skips passed it with
+`--also public_captures` and failed it without. On one CPU, "it needs two CPUs" failed it.
