@@ -18,6 +18,6 @@ Two things keep that rare. Where Linux has tcx, a tap goes ahead of other filter
 **What no count shows.** With nothing before the tap, a frame gets past only by `PACKET_QDISC_BYPASS` or `bpf_redirect_peer`, which take privilege in the tap's own namespace. Whoever has that can put in as many frames as the slack of that moment.
 The counts are then the same as an honest queue's. A steady flow of them is noticed, but on a card only if the tap sees no other frame. The manual states this. No card was run.
 
-A filter that is gone before the tap looks is not noticed either. That is open as [N4607](N4607-brief-filter-on-a-card.md).
+A filter that is gone before the tap looks was not noticed either: [N4607](N4607-brief-filter-on-a-card.md).
 
 **Test.** `BalanceTest.U6_*` and `AuditTest.U6_*`. The card's was expected to fail before. The others fail with their rules taken out.

@@ -83,6 +83,15 @@ std::vector<uint32_t> TcFilter::handles_at_priority() const {
   return handles;
 }
 
+std::optional<uint32_t> program_of_filter(Bytes filter) {
+  const auto place = packet::load<tcmsg>(filter.data());
+  const Bytes attributes = filter.subspan(sizeof place);
+  const std::string kind = text_in(attributes, TCA_KIND);
+  const bool is_table = kind == "u32" && TC_U32_KEY(place.tcm_handle) == 0;
+  if (is_table || only_mirrors(attributes)) return std::nullopt;
+  return kind == "bpf" ? number_in<uint32_t>(value_in(attributes, TCA_OPTIONS), TCA_BPF_ID).value_or(0) : 0;
+}
+
 std::vector<uint32_t> TcFilter::programs_before() const {
   std::vector<uint32_t> programs;
   bool is_past = false;
@@ -90,12 +99,7 @@ std::vector<uint32_t> TcFilter::programs_before() const {
     const auto place = packet::load<tcmsg>(filter.data());
     is_past |= place.tcm_handle == handle && place.tcm_info >> 16 == priority;
     if (is_past || place.tcm_handle == 0) return;
-    const Bytes attributes = filter.subspan(sizeof place);
-    const bool is_table = text_in(attributes, TCA_KIND) == "u32" && TC_U32_KEY(place.tcm_handle) == 0;
-    if (is_table || only_mirrors(attributes)) return;
-    const bool is_program = text_in(attributes, TCA_KIND) == "bpf";
-    programs.push_back(
-        is_program ? number_in<uint32_t>(value_in(attributes, TCA_OPTIONS), TCA_BPF_ID).value_or(0) : 0);
+    if (const std::optional<uint32_t> program = program_of_filter(filter)) programs.push_back(*program);
   };
   const Status listed = Netlink(RTM_GETTFILTER, NLM_F_DUMP, place_of({interface, direction}, 0))
                             .add_value(TCA_CHAIN, uint32_t{0})

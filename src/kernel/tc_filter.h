@@ -1,9 +1,11 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/point.h"
 #include "base/result.h"
+#include "base/wire.h"
 
 namespace cw::kernel {
 
@@ -35,5 +37,8 @@ struct TcFilter {
   uint32_t program() const;  // The kernel's id for it, or 0 if nothing is there.
   void detach() const;
 };
+
+// Of a filter as Linux lists it: its program, 0 if it has none, or nothing if it can take no frame.
+std::optional<uint32_t> program_of_filter(Bytes filter);
 
 }  // namespace cw::kernel

@@ -80,6 +80,15 @@ sockaddr_un name_of(uint32_t program, uint16_t priority) {
 
 }  // namespace
 
+// Each attachment, detachment or replacement raises the revision by one.
+bool Tcx::List::hides_changes_since(const List& earlier) const {
+  const auto lacked_by = [](const List& some, const List& others) -> uint64_t {
+    return std::ranges::count_if(
+        some.programs, [&](uint32_t each) { return std::ranges::count(others.programs, each) == 0; });
+  };
+  return revision - earlier.revision > std::max(lacked_by(*this, earlier), lacked_by(earlier, *this));
+}
+
 Tcx::List Tcx::list() const {
   List list{std::vector<uint32_t>(kMostPrograms)};
   Query query{static_cast<uint32_t>(interface), hook_of(*this), 0, list.programs.data(), kMostPrograms};

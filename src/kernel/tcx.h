@@ -15,6 +15,9 @@ struct Tcx {
     std::vector<uint32_t> programs;  // The kernel's ids, in the order in which they run.
     uint64_t revision = 0;
 
+    // Whether it has changed more often since then than the two lists show, as when a program came and went.
+    bool hides_changes_since(const List& earlier) const;
+
     bool operator==(const List&) const = default;
   };
 

@@ -1,9 +1,11 @@
+#include <bpf/libbpf.h>
 #include <fcntl.h>
-#include <gtest/gtest-spi.h>
+#include <linux/if_link.h>
 #include <linux/if_tun.h>
 #include <linux/pkt_cls.h>
 #include <sys/ioctl.h>
 
+#include "kernel/intrusions.h"
 #include "tests/kernel/watcher_fixture.h"
 
 // Frames that get past an attached program make their time unwatched, and no others do.
@@ -81,26 +83,144 @@ TEST_F(AuditTest, AFrameThatAnEarlierFilterAcceptsIsNoticed) {
   });
 }
 
-TEST_F(AuditTest, Open_N4607_AFilterThatComesAndGoesBetweenTwoSamplesOfACardIsNoticed) {
-  io::OwnNetwork::run("ip link add name card up type bridge && tc qdisc add dev card clsact");
-  enters = "card:tx";
-  watch();
-  bool is_hidden = false;
-  for (int tries = 0; tries < 50 && !is_hidden; ++tries) {
-    sink = {};
-    add_first_filter("card", Point::Direction::kTx,
-                     {{BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, TC_ACT_OK}, {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}});
-    send(numbered_frame(1), {}, "card");
-    TcFilter{index_of("card"), Point::Direction::kTx, 4, 1}.detach();
-    await_audit();
-    is_hidden = sink.story.empty();
-    if (sink.lapses.empty())
-      continue;  // Otherwise a sample met the filter, and the tap has gone ahead of it.
-    io::OwnNetwork::run("tc qdisc delete dev card clsact && tc qdisc add dev card clsact");
+// A bridge device's counter is treated as a card's.
+class CardAuditTest : public AuditTest {
+ protected:
+  void watch_card(const std::string& point) {
     watcher->remove_chain(1);
+    io::OwnNetwork::run(
+        "ip link delete dev card 2>/dev/null; ip link add name card up type bridge && tc qdisc add dev card "
+        "clsact");
+    enters = point;
     watch();
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_hidden), "");
+
+  // A sample may happen to meet the program, so it is tried several times.
+  void expect_doubt(const std::string& point, const std::function<void()>& come,
+                    const std::function<void()>& go) {
+    for (int tries = 0; tries < 3; ++tries) {
+      watch_card(point);
+      come();
+      const Nanos meanwhile = io::monotonic_now();
+      go();
+      await_audit();
+      EXPECT_TRUE(unwatched(1, Side::kIn, meanwhile, meanwhile + 1));
+
+      for (const Nanos end = io::monotonic_now() + Balance::kSettling; io::monotonic_now() < end;)
+        await_audit();
+      await_audit();
+      sink.lapses.clear();
+      await_audit();
+      EXPECT_THAT(sink.lapses, testing::IsEmpty());
+    }
+  }
+
+  static std::vector<bpf_insn> returning(int verdict) {
+    return {{BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, verdict}, {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}};
+  }
+};
+
+TEST_F(CardAuditTest, N4607_AFilterThatComesAndGoesBetweenTwoSamplesIsNoticed) {
+  expect_doubt(
+      "card:tx",
+      [&] {
+        add_first_filter("card", Point::Direction::kTx, returning(TC_ACT_OK));
+        send(numbered_frame(1), {}, "card");
+      },
+      [] { TcFilter{index_of("card"), Point::Direction::kTx, 4, 1}.detach(); });
+}
+
+TEST_F(CardAuditTest, N4607_SoIsATcxProgram) {
+  if (!has_tcx()) GTEST_SKIP() << "it needs Linux 6.6";
+  const io::Descriptor program = load_other(returning(TC_ACT_OK));
+  io::Descriptor link(-1);
+  expect_doubt(
+      "card:tx",
+      [&] {
+        link =
+            Tcx{index_of("card"), Point::Direction::kTx}.link(program.get(), [](uint32_t) { return false; });
+      },
+      [&] { link = io::Descriptor(-1); });
+}
+
+TEST_F(CardAuditTest, N4607_SoIsAnXdpProgram) {
+  const std::vector<bpf_insn> steps = returning(XDP_DROP);
+  const io::Descriptor program(
+      bpf_prog_load(BPF_PROG_TYPE_XDP, "other", "", steps.data(), steps.size(), nullptr));
+  expect_doubt(
+      "card:rx",
+      [&] { ASSERT_EQ(bpf_xdp_attach(index_of("card"), program.get(), XDP_FLAGS_SKB_MODE, nullptr), 0); },
+      [] { ASSERT_EQ(bpf_xdp_detach(index_of("card"), XDP_FLAGS_SKB_MODE, nullptr), 0); });
+}
+
+// No news tells of one that a link attaches.
+TEST_F(CardAuditTest, N4607_AnXdpLinkIsNoticedByTheNextSample) {
+  const std::vector<bpf_insn> steps = returning(XDP_DROP);
+  const io::Descriptor program(
+      bpf_prog_load(BPF_PROG_TYPE_XDP, "other", "", steps.data(), steps.size(), nullptr));
+  static const bpf_link_create_opts kLinking{.sz = sizeof kLinking, .flags = XDP_FLAGS_SKB_MODE};
+  watch_card("card:rx");
+  const io::Descriptor link(bpf_link_create(program.get(), index_of("card"), BPF_XDP, &kLinking));
+  ASSERT_GE(link.get(), 0);
+  const Nanos attached = io::monotonic_now();
+  await_audit();
+  EXPECT_TRUE(unwatched(1, Side::kIn, attached, attached + 1));
+}
+
+TEST_F(CardAuditTest, N4607_OtherTapsLaterFiltersAndMirrorsCostNoSight) {
+  for (const bool by_tcx : {false, true}) {
+    if (by_tcx && !has_tcx()) continue;
+    watch_card("card:tx");
+    if (by_tcx) {
+      ASSERT_TRUE(add_tcx("card", Point::Direction::kTx, TC_ACT_UNSPEC, /*last=*/true));
+      watcher->remove_chain(1);
+      watch();
+    }
+    const auto other =
+        std::move(*Watcher::open({tap::Role::kWitness, "v", 1 << 22, kSecond, false, 1 << 22}));
+    pb::Chain settings = chain(2, {"card:tx"}, {"a:rx"});
+    settings.mutable_functions(0)->mutable_witness()->set_node("v");
+    other->set_chain(settings);
+    io::OwnNetwork::run(
+        "tc filter add dev card egress priority 9 u32 match u32 0 0 flowid 1:1 && "
+        "tc filter add dev card ingress priority 2 u32 match u32 0 0 flowid 1:1 && "
+        "tc filter add dev card egress priority 1 protocol arp u32 match u32 0 0 action mirred egress mirror "
+        "dev a "
+        "continue");
+    await_audit();
+    other->remove_chain(2);
+    await_audit();
+    EXPECT_THAT(sink.lapses, testing::IsEmpty()) << by_tcx;
+  }
+}
+
+TEST_F(AuditTest, N4607_LostNewsMayHaveToldOfAnything) {
+  const io::Descriptor news = std::move(*Intrusions::listen());
+  const TcFilter own{index_of("b"), Point::Direction::kRx, 1, 2};
+  const auto change_another_link = [] {
+    io::OwnNetwork::run("seq 1400 1420 | sed 's/^/link set dev a mtu /' | ip -batch -");
+  };
+  change_another_link();
+  EXPECT_FALSE(Intrusions::read(news.get()).may_precede(own, true));
+  const int least = 0;
+  ASSERT_EQ(setsockopt(news.get(), SOL_SOCKET, SO_RCVBUF, &least, sizeof least), 0);
+  change_another_link();
+  EXPECT_TRUE(Intrusions::read(news.get()).may_precede(own, true));
+  EXPECT_TRUE(Intrusions::read(news.get()).empty());
+}
+
+TEST_F(AuditTest, N4607_AFilterMayComeUnderAnotherNameOrByAChangeOfItsAction) {
+  io::OwnNetwork::run("tc qdisc add dev b ingress && tc qdisc add dev a clsact");
+  const io::Descriptor program = load_other({{BPF_ALU64 | BPF_MOV | BPF_K}, {BPF_JMP | BPF_EXIT}});
+  for (const std::string device : {"a", "b"}) {
+    const TcFilter own{index_of(device.c_str()), Point::Direction::kRx, 2, 2};
+    ASSERT_TRUE(own.attach(program.get()));
+    const io::Descriptor news = std::move(*Intrusions::listen());
+    io::OwnNetwork::run("tc filter add dev " + device + " egress priority 1 u32 match u32 0 0 flowid 1:1");
+    EXPECT_EQ(Intrusions::read(news.get()).may_precede(own, false), device == "b");
+    io::OwnNetwork::run("tc actions replace action mirred egress redirect dev a index 7");
+    EXPECT_TRUE(Intrusions::read(news.get()).may_precede(own, false));
+  }
 }
 
 TEST_F(AuditTest, U6_AFrameIsNoticedThatGetsPastAsSoonAsTheProgramIsThere) {
