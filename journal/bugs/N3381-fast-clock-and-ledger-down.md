@@ -20,4 +20,4 @@ A slow wall clock hides a standstill in the same way, so right wall clocks prove
 **Test.** `Sleeps.N3381_*` checks that there is no finding, and that a record covers the time.
 
 **Review of the proof,** by a second model. Accepted. An election loses an unknown time too, so the proof covers it. Only a chain with one tap left pays: taps are counted and not machines, so a server's own taps bear each other out.
-On the real programs the ledger's leader and the verifier were killed together, and paused together, and every deed was told. The other side of that count is [N4663](N4663-one-machine-bears-itself-out.md).
+On the real programs the ledger's leader and the verifier were killed together, and paused together, and every deed was told. The other side of that count was [N4663](N4663-one-machine-bears-itself-out.md). Since its fix machines are counted, and an election loses an unknown time only if the new leader had not asked the last one the time.

@@ -13,6 +13,7 @@ class MeteredRuntime final : public Runtime {
 
   Nanos now() const override { return inner_.now(); }
   Nanos wall() const override { return inner_.wall(); }
+  uint64_t machine() const override { return inner_.machine(); }
   uint64_t random() override { return inner_.random(); }
   void after(Nanos delay, Task task) override { inner_.after(delay, metered(std::move(task))); }
   void offload(Task work, Task done) override { inner_.offload(std::move(work), metered(std::move(done))); }

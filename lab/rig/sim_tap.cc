@@ -22,6 +22,7 @@ SimTap::SimTap(sim::Process& process, tap::Role role, const std::string& node, S
     handle(Side::kIn, {});
     pause_before_ = pause_before;
     Result<tap::PullAnswer> answer = tap_->pull(*pull, process_.now(), process_.now() - kMicrosecond);
+    if (answer && pull->sequence == 0) answer->machine = process_.machine();
     if (answer && distort_) distort_(*answer);
     reply(answer ? Result<std::string>(tap::encode(*answer)) : answer.error());
   });

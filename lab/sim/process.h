@@ -22,6 +22,7 @@ class Process final : public GatedRuntime {
 
   Nanos now() const override;
   Nanos wall() const override { return steady_wall() + wall_steps_; }
+  uint64_t machine() const override { return machine_; }
   uint64_t random() override { return dice_.next(); }
   void after(Nanos delay, Task task) override;
   void call(const std::string& address, Method method, std::string request, Nanos timeout,
@@ -63,6 +64,7 @@ class Process final : public GatedRuntime {
     clock_base_ -= time;
     wall_offset_ += time;
   }
+  void set_machine(uint64_t name) { machine_ = name; }  // Each begins with one of its own.
   void set_disk_time(Nanos time) { disk_time_ = time; }
 
   // For the program itself: kills the process once the current callback has returned.
@@ -77,6 +79,7 @@ class Process final : public GatedRuntime {
 
   World& world_;
   std::string address_;
+  uint64_t machine_ = std::hash<std::string>()(address_);
   Boot boot_;
   Dice dice_;
   Disk disk_;

@@ -37,6 +37,7 @@ constexpr auto kRules = std::to_array<Rule>({
     {ledger::kReadSummaries,  "read summaries",        kGateway,            kLedger},
     {ledger::kReadIncidents,  "read incidents",        kGateway,            kLedger},
     {ledger::kAcknowledge,    "acknowledge incidents", kGateway,            kLedger},
+    {ledger::kReadClock,      "ask a leader the time", kLedger,             kLedger},
     {control::kSync,          "sync",                  kAnyNode,            kLedger, Rule::kInspected, Rule::kAny},
     {control::kCommand,       "change the cluster",    kGateway | kLedger,  kLedger, Rule::kInspected},
     {control::kTurn,          "queue for a change",    kGateway | kLedger,  kLedger},

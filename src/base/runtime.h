@@ -29,6 +29,9 @@ class Runtime {
   virtual Nanos wall() const = 0;  // May step. For display and retention only.
   virtual uint64_t random() = 0;   // Unpredictable in the real runtime.
 
+  // Names the machine whose clock now() reads, or is 0. All processes of one machine stand still together.
+  virtual uint64_t machine() const { return 0; }
+
   virtual void after(Nanos delay, Task task) = 0;
 
   // Calls "host:port". `reply` runs exactly once. Requests may be lost, late, reordered or repeated.

@@ -20,8 +20,9 @@ struct SavedChain {
   std::string checkpoint;   // Where to replay the taps' logs from. Replaced by batches that have one.
   bool after_loss = false;  // Verdicts that followed the mark may have been shown, and lost in a restore.
   Nanos mark_age = 0;       // The mark was saved at least this long ago.
-  // How long ago the checkpoint was, if one clock of the ledger's has run for all that time.
+  // How long ago the checkpoint was, if the ledger has measured all that time.
   std::optional<Nanos> checkpoint_age;
+  std::vector<uint64_t> timed_by;  // The machines whose clocks it has gone by since, as Runtime names them.
 };
 
 struct VerdictBatch {

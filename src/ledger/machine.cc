@@ -86,8 +86,7 @@ Status answer_claim(const ChainList& chain, Transaction& transaction, size_t& an
   answer.set_after_loss(chain.next_sequence() != 0 && chain.next_sequence() == chain.head().loss_end());
   answer.set_mark(chain.head().mark());
   if (chain.head().has_marked_at()) answer.set_mark_age(transaction.meta.clock() - chain.head().marked_at());
-  if (chain.head().checkpointed_at() > transaction.meta.steady_since())
-    answer.set_checkpoint_age(transaction.meta.clock() - chain.head().checkpointed_at());
+  date_checkpoint(transaction.meta, chain.head().checkpointed_at(), answer);
   answer.set_checkpoint(transaction.checkpoint(chain.id()));
   answered += answer.mark().size() + answer.checkpoint().size();
   return {};
@@ -186,6 +185,15 @@ void Machine::keep_time(Nanos now, Nanos wall, uint64_t boot) {
       leadership_.steady->set_after_break(!origin ||
                                           std::abs(now - *origin - by_wall) > 2 * Calendar::kTolerance);
     }
+    const std::optional<Nanos> unbroken = led_before && !leadership_.steady->after_break()
+                                              ? now - *origin
+                                              : leaders_clock_.would_show(meta_, now);
+    if (unbroken && *unbroken >= clock) {
+      // So that no stamp from after a gap equals one from before it.
+      clock = std::min(*unbroken, std::max(clock, meta_.clock() + kMillisecond));
+      leadership_.steady->set_gap(*unbroken - clock);
+      leadership_.steady->set_former_origin(meta_.steady().origin());
+    }
   }
   leadership_.steady->set_origin(now - clock);
   leadership_.offset = bounded(wall) - clock_at(now);
@@ -231,7 +239,7 @@ void Machine::take_stamp(const pb::LedgerCommand::Stamp& stamp, raft::Batch& cha
       calendar_.note(meta_.clock(), bounded(stamp.offset()), of_new_leader && stamp.steady().after_break(),
                      !of_new_leader && stamp.rules() > 0))
     changes.put(RowKey(Table::kCalendar), calendar_.saved().SerializeAsString());
-  if (of_new_leader && stamp.rules() >= 2) meta_.set_steady_since(meta_.clock());
+  if (of_new_leader && stamp.rules() >= 2) note_change_of_clock(meta_, stamp.steady());
   if (stamp.has_steady()) *meta_.mutable_steady() = stamp.steady();
   const auto milliseconds = static_cast<Nanos>(std::min<uint64_t>(stamp.clock_ms(), kLatestClockMs));
   meta_.set_clock(std::max(meta_.clock(), milliseconds * kMillisecond));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ledger/calendar.h"
+#include "ledger/clock_gaps.h"
 #include "ledger/connection_cache.h"
 #include "ledger/expiry.h"
 #include "ledger/freshness.h"
@@ -59,6 +60,7 @@ class Machine final : public raft::StateMachine {
   Calendar present_calendar() const;  // With what the next stamp will add.
   pb::LedgerCommand::Stamp stamp(const pb::LedgerCommand& command, Nanos now) const;
 
+  LeadersClock& leaders_clock() { return leaders_clock_; }  // For when this replica takes over.
   ConnectionCache& connections() const { return connections_; }
   PollSessions& polls() const { return polls_; }
 
@@ -76,6 +78,7 @@ class Machine final : public raft::StateMachine {
   const ChainList unclaimed_;
   const std::function<Nanos()> steady_clock_;
   std::optional<Nanos> seen_origin_;  // The last leader's origin on our steady clock, by its promptest stamp.
+  LeadersClock leaders_clock_;
   pb::LedgerMeta meta_;
   Calendar calendar_;
   Withdrawals withdrawals_;

@@ -23,6 +23,9 @@ inline constexpr Method kReadIncidents = 46;  // IncidentQuery -> IncidentList
 inline constexpr Method kReadHours = 49;      // VerdictQuery -> HourList. `from` counts hours.
 inline constexpr Method kAcknowledge = 55;    // Acknowledge -> LedgerResult, with a write only for a refusal
 
+// Served by the same leader, to its followers.
+inline constexpr Method kReadClock = 56;  // ClockQuery -> ClockReading
+
 inline constexpr uint32_t kMaxReadVerdicts = 10'000;
 inline constexpr uint32_t kMaxReadFlows = 10'000;
 inline constexpr uint32_t kMaxReadIncidents = 1'000;

@@ -98,12 +98,11 @@ void Service::go_on(Search search) {
   searches_.emplace(left, std::move(search));
 }
 
-Service::Service(Runtime& runtime, raft::Host& host, Orders orders, TenantOf tenant_of, uint64_t boot)
+Service::Service(Runtime& runtime, raft::Host& host, Orders orders, TenantOf tenant_of)
     : runtime_(runtime),
       host_(host),
       orders_(std::move(orders)),
       tenant_of_(std::move(tenant_of)),
-      boot_(boot),
       admission_(runtime, std::bind_front(&raft::Host::propose, &host)),
       pressure_(runtime) {
   host_.serve(kWrite, [this](raft::GroupId group, std::string command, Runtime::Reply reply) {
@@ -120,6 +119,14 @@ Service::Service(Runtime& runtime, raft::Host& host, Orders orders, TenantOf ten
     if (asked.size() > 2 * kMaxNoteBytes || !command.mutable_acknowledge()->ParseFromString(asked))
       return reply(fail(Code::kInvalid, "the acknowledgement is malformed"));
     host_.propose(group, command.SerializeAsString(), std::move(reply));
+  });
+  serve<pb::ClockQuery, pb::ClockReading>(runtime_, kReadClock, [this](const auto& query, const auto& reply) {
+    Machine* found = machine_on_time(query.group());
+    if (found == nullptr || !found->leadership().steady) return reply(no_verdicts(query.group()));
+    pb::ClockReading reading;
+    *reading.mutable_steady() = *found->leadership().steady;
+    reading.set_clock(found->clock_at(runtime_.now()));
+    reply(reading);
   });
   serve_read(kReadVerdicts, read_verdicts);
   serve_read(kReadFlows, read_flows);
@@ -142,7 +149,8 @@ Machine* Service::machine(raft::GroupId group) const { return dynamic_cast<Machi
 
 Machine* Service::machine_on_time(raft::GroupId group) {
   Machine* found = machine(group);
-  if (found != nullptr && found->leadership().begun) found->keep_time(runtime_.now(), runtime_.wall(), boot_);
+  if (found != nullptr && found->leadership().begun)
+    found->keep_time(runtime_.now(), runtime_.wall(), runtime_.machine());
   return found;
 }
 
@@ -207,8 +215,21 @@ void Service::tick_now() {
 }
 
 void Service::keep_ticking() {
-  for (const raft::GroupId group : host_.groups()) tick(group, true);
+  for (const raft::GroupId group : host_.groups())
+    host_.leads(group) ? tick(group, true) : ask_leaders_time(group);
   runtime_.after(kTickEvery, [this] { keep_ticking(); });
+}
+
+void Service::ask_leaders_time(raft::GroupId group) {
+  const std::optional<raft::ReplicaStatus> status = host_.status(group);
+  if (machine(group) == nullptr || !status || status->leader.empty()) return;
+  pb::ClockQuery query;
+  query.set_group(group);
+  call<pb::ClockReading>(runtime_, status->leader, kReadClock, query, kTickEvery,
+                         [this, group, asked_at = runtime_.now()](const Result<pb::ClockReading>& reading) {
+                           if (reading && machine(group) != nullptr)
+                             machine(group)->leaders_clock().take(*reading, asked_at, runtime_.now());
+                         });
 }
 
 void Service::tick(raft::GroupId group, bool routine) {

@@ -22,8 +22,7 @@ class Service {
   // is unsure.
   using Orders = std::function<void(const Machine&, pb::LedgerCommand::Tick&)>;
 
-  // `boot` names the runtime's steady clock, or is 0.
-  Service(Runtime& runtime, raft::Host& host, Orders orders, TenantOf tenant_of, uint64_t boot = 0);
+  Service(Runtime& runtime, raft::Host& host, Orders orders, TenantOf tenant_of);
 
   // For orders that cannot wait for the next tick.
   void tick_now();
@@ -58,13 +57,13 @@ class Service {
   void go_on(Search search);
   Result<pb::FreshnessReply> take_report(raft::GroupId group, const pb::FreshnessReport& report);
   void keep_ticking();
+  void ask_leaders_time(raft::GroupId group);
   void tick(raft::GroupId group, bool routine);  // The others only go on with an expiry, or bring new orders.
 
   Runtime& runtime_;
   raft::Host& host_;
   Orders orders_;
   TenantOf tenant_of_;
-  uint64_t boot_;
   Admission admission_;
   Pressure pressure_;
   std::deque<Runtime::Task> reads_;      // Confirmed, and waiting for their turn on the thread.

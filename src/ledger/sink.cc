@@ -55,9 +55,14 @@ void Sink::claim(ChainId chain, uint32_t group, uint64_t assignment, Completenes
         its.reporter.hold(chain, saved->epoch(), completeness);
         its.reporting = true;
         its.report_alarm.ring_within(0);
-        done(SavedChain{saved->epoch(), saved->next_sequence(), saved->mark(), saved->checkpoint(),
-                        saved->after_loss(), saved->mark_age(),
-                        saved->has_checkpoint_age() ? std::optional(saved->checkpoint_age()) : std::nullopt});
+        done(SavedChain{saved->epoch(),
+                        saved->next_sequence(),
+                        saved->mark(),
+                        saved->checkpoint(),
+                        saved->after_loss(),
+                        saved->mark_age(),
+                        saved->has_checkpoint_age() ? std::optional(saved->checkpoint_age()) : std::nullopt,
+                        {saved->timed_by().begin(), saved->timed_by().end()}});
       });
 }
 

@@ -14,6 +14,7 @@
 #include "net/server_shares.h"
 #include "net/thread_pool.h"
 #include "os/clock.h"
+#include "os/machine.h"
 
 namespace cw::io {
 namespace {
@@ -70,6 +71,7 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
 
   Nanos now() const override { return monotonic_now(); }
   Nanos wall() const override { return wall_now(); }
+  uint64_t machine() const override { return name_of_machine(); }
   uint16_t port() const override { return listener_.port(); }
   const Traffic& traffic() const override { return traffic_; }
   void after(Nanos delay, Task task) override { loop_.after(delay, std::move(task)); }

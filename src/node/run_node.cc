@@ -30,11 +30,6 @@
 namespace cw::node {
 namespace {
 
-uint64_t name_of_boot() {
-  const auto id = io::read_file("/proc/sys/kernel/random/boot_id");
-  return id ? std::hash<std::string>()(*id) : 0;
-}
-
 constexpr size_t kSignInThreads = 4;
 constexpr Nanos kRetryStartAfter = 200 * kMillisecond;
 constexpr Nanos kTapSilenceLimit = 10 * kSecond;
@@ -142,13 +137,11 @@ class RunningNode {
     if (Status serving = serve_renewals(*runtime_, data_, node_.name); !serving) return serving;
     const uint64_t incarnation = runtime_->identity().incarnation();
     if (Status opened = keep(store_, open_store(data_, node_.name, incarnation)); !opened) return opened;
-    service_ = std::make_unique<LedgerNode>(
-        *runtime_, *store_, std::move(membership),
-        [this](const Error& why) {
+    service_ =
+        std::make_unique<LedgerNode>(*runtime_, *store_, std::move(membership), [this](const Error& why) {
           outcome_ = why;
           loop_.stop();
-        },
-        raft::Limits(), name_of_boot());
+        });
     auto& ledger = static_cast<LedgerNode&>(*service_);
     ledger.watch_disk(data_.store(node_.name), *store_);
     keep_reclaiming(ledger);

@@ -163,6 +163,9 @@ struct PullAnswer {
   // Its machine last slept before this. The clock counts a sleep, but only roughly.
   std::optional<Nanos> woke;
 
+  // As Runtime names it. Only the first answer of a session has it.
+  std::optional<uint64_t> machine;
+
   bool more = false;  // The answer was full: pull again at once.
 
   // Those new to this session, of no chain or of one that it subscribes to. Each is sent once, and never

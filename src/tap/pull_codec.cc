@@ -12,7 +12,13 @@ constexpr uint8_t kVersion = 6;
 constexpr uint64_t kFollowsEnd = uint64_t{1} << 32;
 
 enum PullKind : uint8_t { kAllNews, kQuestionsOnly, kSomeNews };
-enum AnswerFlag : uint8_t { kMore = 1 << 0, kHasWall = 1 << 1, kHasWoken = 1 << 2, kHasTallies = 1 << 3 };
+enum AnswerFlag : uint8_t {
+  kMore = 1 << 0,
+  kHasWall = 1 << 1,
+  kHasWoken = 1 << 2,
+  kHasTallies = 1 << 3,
+  kHasMachine = 1 << 4
+};
 
 // News begins with one byte of these.
 enum NewsFlag : uint8_t {
@@ -339,10 +345,12 @@ std::string encode(const PullAnswer& answer) {
   const bool has_tallies =
       std::ranges::any_of(answer.news, [](const News& news) { return !news.tallies.empty(); });
   out.fixed((has_tallies ? kHasTallies : 0) | (answer.more ? kMore : 0) |
-                (answer.wall_offset ? kHasWall : 0) | (answer.woke ? kHasWoken : 0),
+                (answer.wall_offset ? kHasWall : 0) | (answer.woke ? kHasWoken : 0) |
+                (answer.machine ? kHasMachine : 0),
             1);
   if (answer.wall_offset) out.zigzag(*answer.wall_offset);
   if (answer.woke) write_time(out, *answer.woke, answer.now);
+  if (answer.machine) out.fixed(*answer.machine, sizeof(uint64_t));
   write_list(out, answer.lapses, [&](const Lapse& lapse) { write_lapse(out, lapse, answer.now); });
   const News none;
   const News* before = &none;
@@ -370,6 +378,7 @@ Result<PullAnswer> decode_pull_answer(std::string_view bytes, size_t room) {
   answer.more = (flags & kMore) != 0;
   if (flags & kHasWall) answer.wall_offset = in.zigzag();
   if (flags & kHasWoken) answer.woke = read_time(in, answer.now);
+  if (flags & kHasMachine) answer.machine = in.fixed(sizeof(uint64_t));
   answer.lapses = read_list(in, room, [&] { return read_lapse(in, answer.now); });
   RunCodec codec(answer.now);
   const News none;

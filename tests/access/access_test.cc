@@ -27,7 +27,8 @@ TEST_F(Access, EachCallIsHeldToTheRolesInTheCallersCertificate) {
   const std::set<Method> reads{ledger::kReadVerdicts,  ledger::kReadFlows,     ledger::kPoll,
                                ledger::kReadSummaries, ledger::kReadIncidents, control::kStatus,
                                control::kCommand};
-  const std::set<Method> ledgers_own{raft::kDeliverMethod, control::kPresence, control::kRelay};
+  const std::set<Method> ledgers_own{raft::kDeliverMethod, control::kPresence, control::kRelay,
+                                     ledger::kReadClock};
   const std::set<Method> writes{ledger::kWrite, ledger::kReport};
   const std::map<std::string, std::vector<std::set<Method>>> refused{
       {"witness-1", {reads, ledgers_own, writes, {raft::kFindLeaderMethod}}},

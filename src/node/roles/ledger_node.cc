@@ -52,7 +52,7 @@ void report_replica(const raft::ReplicaStatus& replica, io::Metrics& metrics) {
 }  // namespace
 
 LedgerNode::LedgerNode(GatedRuntime& runtime, raft::Store& store, Membership membership,
-                       std::function<void(const Error&)> stopped, const raft::Limits& limits, uint64_t boot)
+                       std::function<void(const Error&)> stopped, const raft::Limits& limits)
     : runtime_(runtime),
       role_(runtime, store,
             {.self = std::move(membership.self),
@@ -68,13 +68,11 @@ LedgerNode::LedgerNode(GatedRuntime& runtime, raft::Store& store, Membership mem
              .describe = [this](const auto& state,
                                 auto& report) { describe(agent().directory(), state, report); },
              .room = [this] { return disk_.room(); }}),
-      service_(
-          runtime, role_.host(), std::bind_front(&LedgerNode::give_orders, this),
-          [this](ChainId chain) {
-            const pb::ChainRecord* record = agent().directory().find_chain(chain);
-            return record == nullptr ? std::string() : record->chain().tenant();
-          },
-          boot),
+      service_(runtime, role_.host(), std::bind_front(&LedgerNode::give_orders, this),
+               [this](ChainId chain) {
+                 const pb::ChainRecord* record = agent().directory().find_chain(chain);
+                 return record == nullptr ? std::string() : record->chain().tenant();
+               }),
       gate_(runtime, agent().directory()) {
   inspect_control_calls(gate_, host(), role_.certificate_clock());
   inspect_verdict_writes(gate_, runtime, host(), agent().directory(), role_.silence_watch());

@@ -11,10 +11,9 @@ namespace cw::node {
 // The replicas of one process: group 0's, which run the control plane, and those that hold verdicts.
 class LedgerNode final : public Service {
  public:
-  // `stopped` runs if the store fails for good. The process should then exit. `boot` is as in
-  // ledger::Service.
+  // `stopped` runs if the store fails for good. The process should then exit.
   LedgerNode(GatedRuntime& runtime, raft::Store& store, Membership membership,
-             std::function<void(const Error&)> stopped, const raft::Limits& limits = {}, uint64_t boot = 0);
+             std::function<void(const Error&)> stopped, const raft::Limits& limits = {});
 
   const control::Agent& agent() const override { return role_.agent(); }
   Status health() override;
