@@ -19,9 +19,9 @@ The taps' own machine is no witness there either. Only where it has the ledger a
 | The least offset of recent stamps | The same, for a follower that is steadily late. |
 | Compare with the wall clocks | A slow one hides a standstill ([N595](N595-short-standstill-missed.md)). |
 | Let the ledger's clock itself run on | The calendar, stalls and coverage all lean on its standing still. |
-| **Each follower asks its leader the time every 5 s** | A round trip bounds the error, and answers that took over 250 ms are not used. It keeps one reading for a group, and nothing for a chain. The gap is in the log, so every replica gives the same age. |
+| **Each follower asks its leader the time every 5 s, and within 0.25 s of a new leader's first stamp** | A round trip bounds the error, and answers that took over 250 ms are not used. It keeps one reading for a group, and nothing for a chain. The gap is in the log, so every replica gives the same age. |
 
-The meta row keeps the last three gaps. A leader that has restarted, or had followed the last one for under 5 s, gives no age, unless the last one was its own machine.
+The meta row keeps the last three gaps. A leader that has restarted, or had no answer from the last one, gives no age, unless the last one was its own machine.
 
 **Cost, in simulated time.** Five replicas, with clocks 500 ppm fast and slow, lose their leader and the verifier together, twice for each of 30 seeds, up to 2 minutes after the checkpoint. All 60 claims had an age, right to within the drift and 50 ms.
 Before, none could have. With such an age a one-machine chain's 50 drops are all told, and with a standstill of 0.5 s none is. The two halves were run apart, the second with a ledger in memory.

@@ -15,6 +15,11 @@ class LeadersClock {
   static constexpr Nanos kLongestTrip = 250 * kMillisecond;
   static constexpr Nanos kLongestReach = 30 * kSecond;  // From a reading to its leader's last stamp.
 
+  static constexpr Nanos kAskEvery = 5 * kSecond;
+
+  bool is_due(const pb::LedgerMeta& meta, Nanos now) const {
+    return now >= heard_at_ + kAskEvery || !would_show(meta, now);
+  }
   void take(const pb::ClockReading& reading, Nanos asked_at, Nanos now);
 
   // What the clock of the last stamp would show now, if that is known. It errs early.

@@ -143,6 +143,7 @@ Service::Service(Runtime& runtime, raft::Host& host, Orders orders, TenantOf ten
         });
       });
   keep_ticking();
+  keep_asking();
 }
 
 Machine* Service::machine(raft::GroupId group) const { return dynamic_cast<Machine*>(host_.machine(group)); }
@@ -215,17 +216,24 @@ void Service::tick_now() {
 }
 
 void Service::keep_ticking() {
-  for (const raft::GroupId group : host_.groups())
-    host_.leads(group) ? tick(group, true) : ask_leaders_time(group);
+  for (const raft::GroupId group : host_.groups()) tick(group, true);
   runtime_.after(kTickEvery, [this] { keep_ticking(); });
 }
 
+// A replica may have to lead soon after it joins, or after an election.
+void Service::keep_asking() {
+  for (const raft::GroupId group : host_.groups()) ask_leaders_time(group);
+  runtime_.after(LeadersClock::kLongestTrip, [this] { keep_asking(); });
+}
+
 void Service::ask_leaders_time(raft::GroupId group) {
+  Machine* found = host_.leads(group) ? nullptr : machine(group);
+  if (found == nullptr || !found->leaders_clock().is_due(found->meta(), runtime_.now())) return;
   const std::optional<raft::ReplicaStatus> status = host_.status(group);
-  if (machine(group) == nullptr || !status || status->leader.empty()) return;
+  if (!status || status->leader.empty()) return;
   pb::ClockQuery query;
   query.set_group(group);
-  call<pb::ClockReading>(runtime_, status->leader, kReadClock, query, kTickEvery,
+  call<pb::ClockReading>(runtime_, status->leader, kReadClock, query, LeadersClock::kLongestTrip,
                          [this, group, asked_at = runtime_.now()](const Result<pb::ClockReading>& reading) {
                            if (reading && machine(group) != nullptr)
                              machine(group)->leaders_clock().take(*reading, asked_at, runtime_.now());

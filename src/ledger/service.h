@@ -57,6 +57,7 @@ class Service {
   void go_on(Search search);
   Result<pb::FreshnessReply> take_report(raft::GroupId group, const pb::FreshnessReport& report);
   void keep_ticking();
+  void keep_asking();
   void ask_leaders_time(raft::GroupId group);
   void tick(raft::GroupId group, bool routine);  // The others only go on with an expiry, or bring new orders.
 

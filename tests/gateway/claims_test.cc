@@ -381,6 +381,7 @@ TEST_F(Claims, TheLedgerRemembersWhenItSavedTampering) {
   save(kWeb, {own_incident(2, 0, Kind::kInject)});
   for (int i = 0; i < kReplicas; ++i) replica(i).kill();
   world.run_for(100 * kSecond);
+  for (int i = 0; i < kReplicas; ++i) replica(i).set_machine(i + 1);  // They have rebooted.
   for (int i = 0; i < kReplicas; ++i) replica(i).start();
   world.run_for(15 * kSecond);
   EXPECT_THAT(age(Kind::kInject), testing::Optional(testing::Lt(20 * kSecond)));
