@@ -159,6 +159,13 @@ std::shared_ptr<void> Fleet::boot_agent(Node& node) {
   control::AgentHooks hooks{.on_chain = [&node](const pb::ChainRecord&) { ++node.chain_events; },
                             .on_chain_gone = [&self = *program](ChainId id) { self.packets.erase(id); },
                             .save = std::bind_front(&Node::save, &node)};
+  if (control::is_tap(node.spec.role())) {
+    node.bindings.Clear();
+    hooks.on_bindings = [&node](const pb::SavedBindings& kept) {
+      *node.bindings.mutable_bindings() = kept.bindings();
+    };
+    hooks.bindings = [&node] { return node.bindings; };
+  }
   if (node.spec.role() == Role::VERIFIER) {
     hooks.report = [this, &node, &self = *program](pb::NodeReport& report) {
       const Nanos elapsed = world_.now() - std::exchange(self.counted_at, world_.now());

@@ -52,6 +52,9 @@ class Fleet {
 
   std::string& cache(const std::string& node) { return nodes_.at(node).cache; }  // It is read at each start.
 
+  // What a tap has of them. A start leaves just those that the cluster gives back, as with an empty disk.
+  pb::SavedBindings& bindings(const std::string& tap) { return nodes_.at(tap).bindings; }
+
   // How many times the node's on_chain hook has run, over all its lives.
   int chain_events(const std::string& node) const { return nodes_.at(node).chain_events; }
 
@@ -89,6 +92,7 @@ class Fleet {
     sim::Process* process = nullptr;
     std::vector<std::string> seniors;
     std::string cache;
+    pb::SavedBindings bindings;
     int chain_events = 0;
     bool cut_off = false;  // Taps and verifiers, from each other.
     bool disk_full = false;

@@ -7,6 +7,7 @@
 #include "base/version.h"
 #include "control/change_times.h"
 #include "control/heartbeat_relay.h"
+#include "control/kept_bindings.h"
 #include "control/path.h"
 #include "control/ports.h"
 #include "control/protocol.h"
@@ -17,7 +18,7 @@ Agent::Agent(Runtime& runtime, pb::NodeSpec self, Ways ways, AgentHooks hooks)
     : runtime_(runtime),
       self_(std::move(self)),
       hooks_(std::move(hooks)),
-      life_(is_end_of_chain(self_.role()) ? runtime.random() | 1 : 0),
+      life_(is_tap(self_.role()) ? runtime.random() | 1 : 0),
       uplink_(runtime, self_, std::move(ways), directory_,
               {std::bind_front(&Agent::request, this), std::bind_front(&Agent::on_update, this)}) {
   if (self_.role() != pb::NodeSpec::VERIFIER) return;
@@ -48,7 +49,7 @@ void Agent::start(const std::string& cache, uint64_t incarnation) {
   uplink_.start();
 }
 
-pb::SyncRequest Agent::request() const {
+pb::SyncRequest Agent::request() {
   pb::SyncRequest request;
   request.set_format(kFormat);
   *request.mutable_node() = self_;
@@ -56,8 +57,7 @@ pb::SyncRequest Agent::request() const {
   request.set_first(!answered_);
   if (synced_at_ == kLongAgo) {
     request.set_life(life_);
-    request.set_at_once(std::ranges::any_of(
-        directory_.chains(), [](const auto& each) { return each.second.chain().ports_unconfirmed(); }));
+    request.set_at_once(is_tap(self_.role()) && !directory_.chains().empty());
   }
   request.mutable_report()->set_version(std::string(version()));
   *request.mutable_mark() = mark_;
@@ -67,7 +67,20 @@ pb::SyncRequest Agent::request() const {
     request.mutable_report()->set_saved(saved);
   request.mutable_report()->set_disk_full(!disk_);
   if (hooks_.report) hooks_.report(*request.mutable_report());
+  add_bindings(request);
   return request;
+}
+
+// It repeats what it has told until it gets an update, so that a guest which keeps changing cannot cut it
+// off.
+void Agent::add_bindings(pb::SyncRequest& request) {
+  if (!hooks_.bindings || !bindings_sum_) return;
+  if (!told_bindings_) {
+    pb::SavedBindings own = with_sum(hooks_.bindings());
+    if (own.sum() == *bindings_sum_) return;
+    told_bindings_ = std::move(own);
+  }
+  *request.mutable_bindings() = *told_bindings_;
 }
 
 void Agent::on_update(pb::SyncUpdate update, Nanos asked_at) {
@@ -75,6 +88,9 @@ void Agent::on_update(pb::SyncUpdate update, Nanos asked_at) {
   if (is_tap(self_.role())) changeover_.sift(update, directory_);
   if (update.mark().revision() > mark_.revision()) mark_ = update.mark();
   answered_ = true;
+  if (!bindings_sum_ && hooks_.on_bindings) hooks_.on_bindings(update.bindings());
+  bindings_sum_ = update.bindings_sum();
+  told_bindings_.reset();
   const bool is_named = cluster_.empty() && !update.cluster().empty();
   if (is_named) cluster_ = update.cluster();
   if (!update.more() && synced_at_ == kLongAgo) confirm_ports(update);

@@ -29,6 +29,11 @@ struct AgentHooks {
   // Fills in the node's load before each sync.
   std::function<void(pb::NodeReport&)> report;
 
+  // A tap's bindings: kept_bindings.h. It hears of the cluster's once, before any chain that the cluster
+  // sends. Only then is it asked for its own, after each report.
+  std::function<void(const pb::SavedBindings&)> on_bindings;
+  std::function<pb::SavedBindings()> bindings;
+
   // Gives what to pass to start() after a restart. A tap's cache holds its chains' keys.
   SaveCache save;
 };
@@ -63,7 +68,8 @@ class Agent {
   void hear_of_trust(const pb::SyncUpdate& update, Nanos as_of);
 
  private:
-  pb::SyncRequest request() const;
+  pb::SyncRequest request();
+  void add_bindings(pb::SyncRequest& request);
   void on_update(pb::SyncUpdate update, Nanos asked_at);
   void learn(const pb::SyncUpdate& update);
   bool learn_trust(const pb::SyncUpdate& update);
@@ -82,7 +88,9 @@ class Agent {
   std::string cluster_;  // The name of the first that answered. The cache is that one's.
   Nanos synced_at_ = kLongAgo;
   bool answered_ = false;
-  std::optional<uint64_t> saved_;  // As in NodeReport.
+  std::optional<uint64_t> saved_;                   // As in NodeReport.
+  std::optional<uint64_t> bindings_sum_;            // Of those that the cluster has.
+  std::optional<pb::SavedBindings> told_bindings_;  // Until the next update.
   uint64_t saves_ = 0;
   Status disk_;
   Uplink uplink_;

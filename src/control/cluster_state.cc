@@ -350,7 +350,8 @@ void ClusterState::note_start(const std::string& tap, uint64_t life) {
   const auto found = nodes_.find(tap);
   if (found == nodes_.end() || found->second.life() == life) return;
   pb::NodeRecord& node = found->second;
-  if (node.life() != 0) node.set_chains_at_restart(next_chain_id() - 1);
+  if (node.life() != 0 && is_end_of_chain(node.spec().role()))
+    node.set_chains_at_restart(next_chain_id() - 1);
   node.set_life(life);
   unsaved_.put(key_of(kNode, tap), node.SerializeAsString());
 }

@@ -7,6 +7,7 @@
 #include "control/audit.h"
 #include "control/earlier.h"
 #include "control/edit.h"
+#include "control/kept_bindings.h"
 #include "control/keys.h"
 #include "control/ports.h"
 #include "control/protocol.h"
@@ -242,6 +243,7 @@ Status decide(Edit edit, const Command::Decisions& decisions) {
 Status note_starts(ClusterState& state, const Command::Starts& starts) {
   for (const Command::Starts::Start& start : starts.taps()) {
     if (start.life() != 0) state.note_start(start.node(), start.life());
+    if (start.has_bindings()) keep_bindings(state, start.node(), start.bindings());
     if (!start.has_leftovers() || state.node(start.node()) == nullptr) continue;
     pb::NodeRecord node = *state.node(start.node());
     *node.mutable_leftovers() = start.leftovers();

@@ -34,6 +34,7 @@ Status replace_nodes(ClusterState& state, const pb::ApplySpecs& specs) {
     if (!named) continue;
     pb::NodeRecord bare;
     *bare.mutable_spec() = node.spec();
+    if (node.has_bindings()) *bare.mutable_bindings() = node.bindings();
     state.put(std::move(bare));
   }
   for (const pb::NodeSpec& spec : specs.nodes()) {
@@ -44,6 +45,7 @@ Status replace_nodes(ClusterState& state, const pb::ApplySpecs& specs) {
     }
     pb::NodeRecord node;
     *node.mutable_spec() = spec;
+    if (tap != nullptr && tap->has_bindings()) *node.mutable_bindings() = tap->bindings();
     if (spec.role() == pb::NodeSpec::VERIFIER && edges.contains(spec.host())) node.set_had_taps_beside(true);
     state.put(std::move(node));
   }

@@ -81,10 +81,11 @@ bool is_superseded(const ClusterState& state, const pb::Leftover& leftover) {
          (!is_forerunner && is_operators(heir));
 }
 
-void add_leftovers(const ClusterState& state, const pb::NodeSpec& node, pb::SyncUpdate& update) {
+void add_own_record(const ClusterState& state, const pb::NodeSpec& node, pb::SyncUpdate& update) {
   const pb::NodeRecord* known = state.node(node.name());
   if (known == nullptr) return;
   update.set_leftovers_sum(known->leftovers().sum());
+  update.set_bindings_sum(known->bindings().sum());
   for (const pb::Leftover& leftover : known->leftovers().list()) {
     if (is_superseded(state, leftover)) update.add_superseded(leftover.chain());
   }
@@ -150,7 +151,7 @@ pb::SyncUpdate news_for(const ClusterState& state, const pb::NodeSpec& node, uin
   update.set_format(kFormat);
   update.set_revision(state.revision());
   update.set_servers(state.servers());
-  add_leftovers(state, node, update);
+  add_own_record(state, node, update);
   if (node.role() == pb::NodeSpec::LEDGER) {
     for (const std::string& name : state.draining()) {
       if (state.ledgers().contains(name)) update.add_draining(name);

@@ -43,8 +43,8 @@ inline bool is_tap(pb::NodeSpec::Role role) {
   return role == pb::NodeSpec::TAGGER || role == pb::NodeSpec::WITNESS || role == pb::NodeSpec::EXIT;
 }
 
-// A log lost at either end needs a record of its own, so group 0 notes each start of these taps before it
-// tells them of any chain. Their own disks cannot be trusted to remember.
+// Group 0 notes each start of a tap before it tells it of any chain. A log lost at either end needs a record
+// of its own, and those taps' disks cannot be trusted to remember.
 inline bool is_end_of_chain(pb::NodeSpec::Role role) {
   return role == pb::NodeSpec::TAGGER || role == pb::NodeSpec::EXIT;
 }

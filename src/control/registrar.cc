@@ -30,6 +30,7 @@ void Registrar::note_start(const pb::SyncRequest& request, SyncAnswer answer) {
   start.set_node(tap);
   start.set_life(request.life());
   if (request.has_leftovers()) *start.mutable_leftovers() = request.leftovers();
+  if (request.has_bindings()) *start.mutable_bindings() = request.bindings();
   // A tap in a hurry may ask both through its senior and directly.
   if (const auto earlier = starting_.extract(tap)) earlier.mapped().answer(ask_again());
   starting_[tap] = {std::move(start), std::move(answer)};

@@ -18,7 +18,7 @@ class Registrar {
   // The node is new, or has new addresses.
   void register_node(const pb::SyncRequest& request, SyncAnswer answer);
 
-  // A tagger or an exit has a new process, or a tap has other leftovers.
+  // A tap has a new process, or other leftovers or bindings.
   void note_start(const pb::SyncRequest& request, SyncAnswer answer);
 
   // Raises the alarm if the node's mark is of a later state. The log decides, since this replica may only

@@ -1,6 +1,7 @@
 #include "control/sync_server.h"
 
 #include "control/incarnation.h"
+#include "control/kept_bindings.h"
 #include "control/limits.h"
 #include "control/news.h"
 #include "control/protocol.h"
@@ -102,8 +103,17 @@ void SyncServer::on_sync(pb::SyncRequest request, SyncAnswer answer) {
                        known->spec().rpc_address()));
   }
   trim_leftovers(*state, *known, request);
-  if (request.has_leftovers() || (request.life() != 0 && request.life() != known->life()))
+  trim_bindings(*known, request);
+  if (request.has_leftovers() || request.has_bindings() ||
+      (request.life() != 0 && request.life() != known->life()))
     return registrar_.note_start(request, std::move(answer));
+  // This replica has applied the process's start, and so all that the earlier ones had told.
+  if (request.life() != 0 && known->has_bindings()) {
+    answer = [kept = known->bindings(), answer = std::move(answer)](Result<pb::SyncUpdate> update) {
+      if (update) *update->mutable_bindings() = kept;
+      answer(std::move(update));
+    };
+  }
   trim_report(*state, request);
   roster_.hear(*state, request, runtime_.now());
   relay_.pass_on(request);

@@ -250,6 +250,18 @@ TEST_F(RestoredPorts, N4600_ATapWithAnEmptyDiskDistrustsThemUntilTheChainIsAppli
   EXPECT_FALSE(at_tap().ports_unconfirmed());
 }
 
+TEST_F(RestoredPorts, N4605_TheBackupHasTheGuestsOfNames) {
+  pb::SavedBindings::Binding& binding = *fleet_.bindings("exit-0").add_bindings();
+  binding.set_chain(last_id());
+  binding.set_name("out");
+  fleet_.world().run_for(10 * kSecond);
+  back_up();
+  fleet_.process("exit-0").kill();
+  fleet_.cache("exit-0").clear();
+  restore();
+  EXPECT_EQ(fleet_.bindings("exit-0").bindings_size(), 1);
+}
+
 using Changeovers = Incarnations;
 
 TEST_F(Changeovers, ALostChainRunsUntilItsTenantHasItAgain) {

@@ -127,6 +127,61 @@ TEST_F(Ports, ATapThatRestartsDistrustsItsRowsOnlyUntilTheClusterAnswers) {
   EXPECT_THAT(rows_at("tagger-0"), ElementsAre("p1"));
 }
 
+void bind(pb::SavedBindings& bindings, ChainId chain, const std::string& name) {
+  pb::SavedBindings::Binding& binding = *bindings.add_bindings();
+  binding.set_chain(chain);
+  binding.set_name(name);
+  binding.set_guest("guest1");
+}
+
+TEST_F(Ports, N4605_ATapWithAnEmptyDiskGetsBackItsOwnPointsGuestsAndNoOthers) {
+  fleet_.world().run_for(10 * kSecond);
+  pb::SavedBindings& own = fleet_.bindings("exit-0");
+  bind(own, kChain, "out3");
+  const std::string honest = own.SerializeAsString();
+  bind(own, kChain, "out3");
+  bind(own, kChain, "other");
+  bind(own, 999, "out3");
+  bind(fleet_.bindings("exit-1"), kChain, "out3");
+  const uint64_t revision = record().revision();
+  fleet_.world().run_for(10 * kSecond);
+  for (const char* tap : {"exit-0", "exit-1"}) {
+    fleet_.process(tap).kill();
+    fleet_.cache(tap).clear();
+    fleet_.process(tap).start();
+  }
+  fleet_.world().run_for(10 * kSecond);
+  EXPECT_EQ(own.SerializeAsString(), honest);
+  EXPECT_THAT(fleet_.bindings("exit-1").bindings(), IsEmpty());
+  EXPECT_EQ(record().revision(), revision);
+  const uint64_t settled = fleet_.state()->revision();
+  fleet_.world().run_for(30 * kSecond);
+  EXPECT_EQ(fleet_.state()->revision(), settled);
+}
+
+TEST_F(Ports, N4605_ApplyAnswersOnlyOnceTheClusterHasTheNewGuests) {
+  const int events = fleet_.chain_events("exit-0");
+  pb::ApplySpecs specs;
+  *specs.add_chains() = with_guests(4);
+  specs.set_wait(true);
+  const auto reply = begin_call(gateway_, {"POST", "apply", node::to_json(specs)});
+  ASSERT_TRUE(fleet_.world().run_until([&] { return fleet_.chain_events("exit-0") > events; }, kSecond));
+  bind(fleet_.bindings("exit-0"), kChain + 1, "out4");
+  EXPECT_EQ(await(fleet_.world(), reply).status, 200);
+  EXPECT_EQ(fleet_.state()->node("exit-0")->bindings().bindings_size(), 1);
+}
+
+TEST_F(Ports, N4605_GuestsThatKeepChangingCutNoTapOff) {
+  bind(fleet_.bindings("tagger-0"), kChain, "vm");
+  const auto reply = begin_call(gateway_, {"PUT", path(1, 0), body(1)});
+  for (int step = 0; step < 20'000; ++step) {
+    fleet_.bindings("tagger-0").mutable_bindings(0)->set_index(step);
+    fleet_.world().run_for(100 * kMicrosecond);
+  }
+  ASSERT_TRUE(reply->closed());
+  EXPECT_THAT(rows_at("tagger-0"), ElementsAre("p1"));
+}
+
 TEST_F(Ports, AReaderCanWaitUntilOneIsWatched) {
   EXPECT_EQ(put(1), "[]");
   EXPECT_EQ(json({"GET", path(1, 0)})["state"], "pending");
