@@ -19,7 +19,7 @@ A reused name showed a stranger's connections to the first tenant ([P2](bugs/P2-
 A function that returns with a random address looks like a stranger. To watch it may leak, and to call it idle would accuse its links. So it is blind, and the operator gives it a fixed address or writes `reserved`.
 A name that was never found is blind for the same reason: it may be a slip. A row has no such doubt, since it states its guest.
 
-A tap that has lost its disk takes whatever has the name. To refuse would blind every chain at the upgrade, since that looks the same. That is [still open](bugs/N4605-name-alone-may-still-leak.md).
+What outlasts a lost disk or lost news is in [Knowing an interface again](knowing-an-interface-again.md).
 
 ## Birth and death
 

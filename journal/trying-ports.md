@@ -24,7 +24,7 @@ The findings that fitted no deed's kind were read, up to six a run, and none was
 | A restore: with the backup's rows, with later ones, and with a tap's disk lost too | [N4600](bugs/N4600-restore-loses-ports.md) |
 | A stranger with a port's name and nearly its address | [N4601](bugs/N4601-port-takes-a-stranger.md) |
 | A rename under a paused tap, or before a second `put`; a move to another namespace; a guest's new address and a lost disk | [N4602](bugs/N4602-live-port-reads-absent.md) |
-| A rename while the tap was down | [N4606](bugs/N4606-port-changes-before-it-is-seen.md), open |
+| A rename while the tap was down | [N4606](bugs/N4606-port-changes-before-it-is-seen.md) |
 | One interface for two tenants | [N4603](bugs/N4603-point-and-port-share-an-interface.md). One may still have its `rx` and the other its `tx`, as with two points. |
 | `--if-version` that is right, stale, empty, `0` or no number | Held |
 | Ports named `..` or `é`, a missing set, a negative wait | Held |

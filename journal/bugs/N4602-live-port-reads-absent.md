@@ -20,6 +20,6 @@ Class: WRONG
 
 **What lost.** To look for the guest's address on every interface: any tenant with a veth could then blind another's chain. To doubt every veth with a port's name and another address: a stopped guest would blind its chain again, as in [P1](P1-stopped-guest-hides-drops.md).
 
-[N4606](N4606-port-changes-before-it-is-seen.md) is what is left.
+[N4606](N4606-port-changes-before-it-is-seen.md) is what was left. Its fix takes up both of these, in narrower forms.
 
 **Test.** `PortsTest.N4602_*`.

@@ -11,6 +11,6 @@ Class: SECURITY
 
 **Rule.** A point belongs to the guest that first had its name, and the tap keeps that guest's Ethernet address on disk. It takes no other guest's interface unless the settings give that address or reserve the name. [Ports](../ports.md) has the options that lost.
 
-A name alone cannot show the change to a tap that has lost its disk, or where both guests' interfaces show one address. That is open as [N4605](N4605-name-alone-may-still-leak.md).
+A name alone cannot show the change to a tap that has lost its disk, or where both guests' interfaces show one address. That was [N4605](N4605-name-alone-may-still-leak.md).
 
 **Test.** `PortsTest.P2_*`, and `tests/bugs/kernel/guests_come_and_go.py --names`, which fails on ee3e5331. The library tests fail with the rule taken out.

@@ -5,71 +5,45 @@
 #include <algorithm>
 #include <ranges>
 
-#include "os/clock.h"
-#include "os/files.h"
-#include "packet/bytes.h"
-#include "control.pb.h"
-
 namespace cw::kernel {
 namespace {
 
-constexpr uint32_t kBindingsFormat = 1;
-constexpr Nanos kBindingsRetry = 5 * kSecond;
+bool is_port(const Bindings::Key& key) { return !key.identities.empty(); }
 
-// libvirt and OpenStack give a tap device its guest's address, with fe for its first byte, or fa if that was
-// fe.
-MacAddress as_on_tap_device(MacAddress guest) {
-  guest[0] = guest[0] == 0xfe ? 0xfa : 0xfe;
-  return guest;
-}
-
-bool shows_one_of(const Link& link, const auto& addresses) {
-  return std::ranges::any_of(addresses, [&](const MacAddress& address) {
-    return address == link.address || address == link.guest ||
-           (link.guest && as_on_tap_device(address) == link.address);
-  });
-}
-
-std::string bytes_of_mac(const MacAddress& mac) { return {mac.begin(), mac.end()}; }
-
-MacAddress mac_of_bytes(std::string bytes) {
-  bytes.resize(sizeof(MacAddress));
-  return packet::load<MacAddress>(reinterpret_cast<const uint8_t*>(bytes.data()));
+// If such an interface has had the port's name, no address shows that it is not the port's.
+bool guest_can_hide(const Link& link, const Bindings::Key& key) {
+  return is_port(key) && !key.by_host_end && link.has_peer;
 }
 
 }  // namespace
 
-Bindings::Bindings(std::filesystem::path file) : file_(std::move(file)) {
-  if (const Result<std::string> boot = io::read_trimmed("/proc/sys/kernel/random/boot_id")) boot_ = *boot;
-  if (!file_.empty()) load();
-}
-
-Bindings::~Bindings() {
-  if (saving_.valid()) is_unsaved_ |= !saving_.get();
-  is_unsaved_ |= retry_at_ != kForever;
-  save();
-}
-
-void Bindings::set_chain(ChainId chain, const Wanted& wanted) {
+void Bindings::set_chain(ChainId chain, const Wanted& wanted, bool confirmed) {
   for (const auto& [key, listed] : wanted) inherit(key, wanted);
-  const bool is_first = chains_.insert(chain).second;
+  const bool may_be_late = !confirmed_.contains(chain);
+  if (confirmed) confirmed_.insert(chain);
   for (auto each = bindings_.lower_bound({chain}); each != bindings_.end() && each->first.chain == chain;) {
     is_unsaved_ |= !wanted.contains(each->first);
     each = wanted.contains(each->first) ? std::next(each) : bindings_.erase(each);
   }
-  // Only hear() may move one that stays, since it knows what came between.
+  std::vector<Key> changed;
   for (const auto& [key, listed] : wanted) {
     Binding& binding = bindings_[key];
-    const bool is_as_before = std::exchange(binding.is_wanted, true) && binding.listed == listed;
-    binding.listed = listed;
-    if (is_first && !key.identities.empty() && !key.by_host_end && !binding.last) {
-      if (const Result<Link> link = find_link(key.name); link && link->has_peer && link->is_running)
-        binding.suspect = link->index;
-    }
-    if (!is_as_before && binding.outcome.interface == 0) resolve(key, binding);
+    const bool is_new = !std::exchange(binding.is_wanted, true);
+    binding.has_gap |= is_new && may_be_late;
+    if (std::exchange(binding.listed, listed) == listed && !is_new) continue;
+    if (!is_port(key)) binding.suspects.clear();  // The settings may tell whose they are.
+    changed.push_back(key);
   }
-  clear_suspects();
+  // Only hear() may move one that stays, since it knows what came between.
+  for (const Key& key : changed) {
+    if (Binding& binding = bindings_.at(key); binding.outcome.interface == 0) resolve(key, binding);
+  }
+  for (auto& [key, binding] : bindings_) {
+    if (!changed.empty() && !binding.suspects.empty()) review_soon(binding);
+  }
 }
+
+void Bindings::review_soon(Binding& binding) { has_work_ = binding.is_unsure = true; }
 
 // A port that gains or loses an address is still the same guest's.
 void Bindings::inherit(const Key& key, const Wanted& wanted) {
@@ -84,34 +58,56 @@ void Bindings::inherit(const Key& key, const Wanted& wanted) {
   }
 }
 
-// What one port knows for its own is no other's.
-void Bindings::clear_suspects() {
-  for (auto& [key, binding] : bindings_) {
-    const auto has_it = [&](const auto& other) {
-      return !other.first.identities.empty() && other.second.outcome.interface == binding.suspect;
-    };
-    if (binding.suspect == 0 || std::ranges::none_of(bindings_, has_it)) continue;
-    binding.suspect = 0;
-    if (binding.outcome.interface == 0) resolve(key, binding);
-  }
+bool Bindings::knows_guest(const Key& key, const Binding& binding) {
+  return is_port(key) || (binding.last && binding.last->guest && !key.reserved);
+}
+
+// A card or a bridge is given no mark, and no guest's interface can pass for one.
+bool Bindings::is_last(const Link& link, const Binding& binding) {
+  if (!binding.last) return false;
+  if (binding.last->guest) return std::ranges::count(link.marks, binding.mark) > 0;
+  return !link.guest && link.index == binding.last->index && link.address == binding.last->address;
+}
+
+// A tap device may outlast its guest, and be given the next one's address.
+bool Bindings::is_readdressed(const Link& link, const Key& key, const Binding& binding) {
+  return !link.has_peer && link.guest != binding.last->guest &&
+         (is_port(key) || (binding.has_run && !binding.last->is_anonymous));
+}
+
+// Its index may have gone to another interface while there was no news.
+bool Bindings::has_lost_last(const Binding& binding) {
+  if (!binding.last || binding.last->index == 0) return false;
+  const Result<Link> link = find_link(binding.last->index);
+  return !link || !is_last(*link, binding);
 }
 
 // An interface may have had its name for only a while, and have gone on under another or in another
-// namespace.
+// namespace. So it may have had its address.
 void Bindings::follow(const Key& key, Binding& binding, const LinkNews& news) {
   binding.has_left |= news.moved.contains(binding.outcome.interface);
+  for (const int suspect : binding.suspects) binding.has_left |= news.moved.contains(suspect);
   const auto named = news.names.find(key.name);
   if (named == news.names.end() || (binding.last && binding.last->index != 0)) return;
   for (const int index : std::views::keys(named->second)) {
     binding.has_left |= news.moved.contains(index) && !binding.met.contains(index);
     const Result<Link> link = find_link(index);
-    if (!link || link->name == key.name || !link->guest) continue;
-    const bool knows_guest = !key.identities.empty() || (binding.last && !key.reserved);
-    if (knows_guest && owner_of(*link, key, binding) == Owner::kOwn) return keep(*link, binding);
+    if (!link || !link->guest || !knows_guest(key, binding)) continue;
+    const Owner owner = owner_of(*link, key, binding);
+    if (owner == Owner::kOwn && link->name != key.name) return keep(*link, key, binding);
+    const auto was_own = [&](const MacAddress& address) {
+      return owner_of({.address = address, .guest = address}, key, binding) == Owner::kOwn;
+    };
+    const auto had = news.addresses.find(index);
+    if (guest_can_hide(*link, key) || owner == Owner::kUnknown ||
+        (had != news.addresses.end() && std::ranges::any_of(had->second, was_own)))
+      binding.suspects.insert(index);
   }
 }
 
 std::vector<Bindings::Change> Bindings::hear(const LinkNews& news) {
+  if (news.is_incomplete || !news.names.empty() || (links_ && !*links_)) links_.reset();
+  has_work_ = false;
   std::vector<Change> changes;
   for (auto& [key, binding] : bindings_) {
     const auto named = news.names.find(key.name);
@@ -119,8 +115,14 @@ std::vector<Bindings::Change> Bindings::hear(const LinkNews& news) {
                               std::ranges::any_of(binding.met, [&](int met) { return news.concerns(met); });
     if (!binding.is_wanted || !is_concerned) continue;
     const Outcome before = binding.outcome;
-    const bool is_deleted = news.deleted.contains(before.interface);  // Another may have its index by now.
-    if (is_deleted) binding.last->index = 0;
+    const bool is_deleted = binding.last && (news.deleted.contains(binding.last->index) ||
+                                             (news.is_incomplete && has_lost_last(binding)));
+    if (is_deleted) binding.last->index = 0;  // Another may have its index by now.
+    binding.has_gap |= news.is_incomplete;
+    std::erase_if(binding.strangers,
+                  [&](int each) { return news.is_incomplete || news.deleted.contains(each); });
+    const bool has_suspect_gone_unseen = std::ranges::any_of(
+        binding.suspects, [&](int each) { return news.deleted.contains(each) && news.ran.contains(each); });
     follow(key, binding, news);
     resolve(key, binding);
     const bool has_moved = is_deleted || binding.outcome.interface != before.interface;
@@ -129,6 +131,8 @@ std::vector<Bindings::Change> Bindings::hear(const LinkNews& news) {
     };
     const bool may_have_missed =
         (named != news.names.end() && std::ranges::any_of(named->second, was_up_unmet)) ||
+        has_suspect_gone_unseen ||
+        std::ranges::any_of(binding.suspects, [&](int each) { return news.ran.contains(each); }) ||
         (news.is_incomplete && (has_moved || before.interface == 0));
     std::erase_if(binding.met,
                   [&](int met) { return news.deleted.contains(met) && met != binding.outcome.interface; });
@@ -139,12 +143,10 @@ std::vector<Bindings::Change> Bindings::hear(const LinkNews& news) {
 }
 
 Bindings::Owner Bindings::owner_of(const Link& link, const Key& key, const Binding& binding) {
+  if (is_last(link, binding) && !is_readdressed(link, key, binding)) return Owner::kOwn;
   if (key.by_host_end) return link.address == key.identities.front() ? Owner::kOwn : Owner::kAnother;
-  if (!key.identities.empty()) {
-    if (shows_one_of(link, key.identities)) return Owner::kOwn;
-    return link.index == binding.suspect ? Owner::kUnknown : Owner::kAnother;
-  }
-  if (key.reserved || !binding.last || link.guest == binding.last->guest ||
+  if (is_port(key)) return shows_one_of(link, key.identities) ? Owner::kOwn : Owner::kAnother;
+  if (key.reserved || !binding.last || (link.guest == binding.last->guest && !binding.last->is_anonymous) ||
       shows_one_of(link, binding.listed))
     return Owner::kOwn;
   // If the settings name its guest, that cannot come back with another address.
@@ -152,47 +154,49 @@ Bindings::Owner Bindings::owner_of(const Link& link, const Key& key, const Bindi
 }
 
 // For the interface that has its name.
-Bindings::Outcome Bindings::judge(const Link& link, const Key& key, const Binding& binding) {
+Bindings::Outcome Bindings::judge(const Link& link, const Key& key, const Binding& binding) const {
   // Whatever keeps two chains off one point compares names.
   if (link.name != key.name)
     return {0, true, fmt::format("{} is an alternative name; call the interface {}", key.name, link.name)};
   if (!link.is_ethernet) return {0, true, fmt::format("interface {} does not carry Ethernet", key.name)};
+  if (awaits_recall_ && link.guest && !binding.last && !is_port(key) && !key.reserved)
+    return {0, true, fmt::format("the cluster has yet to say whose interface {} is", key.name)};
   const Owner owner = owner_of(link, key, binding);
   if (owner == Owner::kOwn) return {link.index};
   if (owner == Owner::kAnother) return {0, false, fmt::format("interface {} is another guest's", key.name)};
-  if (!key.identities.empty()) {
-    return {0, true,
-            fmt::format("interface {} is another guest's, or its own has changed its address. Put the port "
-                        "with that address, or delete it",
-                        key.name)};
-  }
   return {
       0, link.is_up,
-      fmt::format("interface {} is new, and may be another guest's. Give it its former Ethernet address, or "
-                  "if the name is never another's, add `reserved` to its points",
+      fmt::format("interface {} is new, and may be another guest's. Give its guest a fixed Ethernet address, "
+                  "or if the name is never another's, add `reserved` to its points",
                   key.name)};
 }
 
 void Bindings::resolve(const Key& key, Binding& binding) {
   const Result<Link> named = find_link(key.name);
   const int had = binding.last ? binding.last->index : 0;
-  const Result<Link> kept = had == 0                       ? Error{Code::kNotFound}
-                            : named && named->index == had ? named
-                                                           : find_link(had);
+  Result<Link> kept = had == 0                       ? Error{Code::kNotFound}
+                      : named && named->index == had ? named
+                                                     : find_link(had);
   Outcome& outcome = binding.outcome;
+  const Outcome unanswered{0, true, fmt::format("Linux does not answer about {}", key.name)};
   binding.is_unsure = !(named || is_missing(named)) || !(kept || is_missing(kept));
   if (binding.is_unsure) {
-    if (outcome.interface == 0 || had == 0)
-      outcome = {0, true, fmt::format("Linux does not answer about {}", key.name)};
+    if (outcome.interface == 0 || had == 0) outcome = unanswered;
     return;
+  }
+  if (kept && is_readdressed(*kept, key, binding) && owner_of(*kept, key, binding) != Owner::kOwn) {
+    binding.suspects.insert(had);
+    kept = Error{Code::kNotFound};
   }
   if (binding.last && !kept) binding.last->index = 0;
   if (named) {
     binding.met.insert(named->index);
+    if (guest_can_hide(*named, key) || owner_of(*named, key, binding) == Owner::kUnknown)
+      binding.suspects.insert(named->index);
     outcome = judge(*named, key, binding);
   } else {
     // A name that it has never met may be a slip, and the traffic elsewhere.
-    outcome = {0, key.identities.empty() && !binding.last, fmt::format("there is no interface {}", key.name)};
+    outcome = {0, !is_port(key) && !binding.last, fmt::format("there is no interface {}", key.name)};
   }
   const bool has_rival = kept && outcome.interface != 0 && outcome.interface != kept->index;
   if (has_rival && !key.reserved) {
@@ -200,78 +204,84 @@ void Bindings::resolve(const Key& key, Binding& binding) {
   } else if (kept && !has_rival) {
     outcome = {kept->index};
   }
-  if (binding.has_left && outcome.interface == 0)
-    outcome = {0, true, fmt::format("interface {} has moved to another network namespace", key.name)};
   if (kept) binding.met.insert(kept->index);
-  if (outcome.interface != 0) keep(kept && !has_rival ? *kept : *named, binding);
+  if (outcome.interface != 0) return keep(kept && !has_rival ? *kept : *named, key, binding);
+
+  binding.is_unsure = !search(key, binding);
+  if (binding.is_unsure) outcome = unanswered;
+  weigh_suspects(key, binding);
+  if (binding.has_left)
+    outcome = {0, true, fmt::format("interface {} has moved to another network namespace", key.name)};
+}
+
+// While there was no news, its interface may have got any name in any namespace. It looks only then, since
+// any tenant with a veth can show any address. For that reason too it takes none that it finds.
+Status Bindings::search(const Key& key, Binding& binding) {
+  if (binding.has_gap && (binding.last || is_port(key))) {
+    if (!links_) links_ = list_links();
+    if (!*links_) return links_->error();
+    for (const Link& link : **links_) {
+      const bool is_guests_end =
+          guest_can_hide(link, key) && std::ranges::count(key.identities, link.address) > 0;
+      const bool shows_guest =
+          knows_guest(key, binding) && !is_guests_end && owner_of(link, key, binding) == Owner::kOwn;
+      const bool had_name = guest_can_hide(link, key) && !link.is_abroad && mark_of(link, key.name);
+      if (!link.guest || !(shows_guest || had_name || is_last(link, binding))) continue;
+      binding.has_left |= link.is_abroad;
+      if (!link.is_abroad) binding.suspects.insert(link.index);
+    }
+  }
+  binding.has_gap = false;
+  return {};
+}
+
+bool Bindings::is_another_ports(const Link& link, const Key& key) const {
+  return std::ranges::any_of(bindings_, [&](const auto& each) {
+    const auto& [other, binding] = each;
+    return other != key && is_port(other) && binding.is_wanted &&
+           (other.name == link.name || is_last(link, binding)) &&
+           owner_of(link, other, binding) == Owner::kOwn;
+  });
+}
+
+// What one port knows for its own is no other's.
+void Bindings::weigh_suspects(const Key& key, Binding& binding) {
+  for (const int index : std::exchange(binding.suspects, {})) {
+    const Result<Link> link = find_link(index);
+    if (link && is_another_ports(*link, key)) binding.strangers.insert(index);
+    if (is_missing(link) || binding.strangers.contains(index)) continue;
+    binding.suspects.insert(index);
+    binding.met.insert(index);
+    if (binding.outcome.is_blind || (link && !link->is_running)) continue;
+    binding.outcome = {
+        0, true,
+        fmt::format("interface {} may be its own, with a new name or address. {}", name_of_link(index),
+                    is_port(key) ? "Put the port as it is now, or delete it"
+                                 : "Give the point the name that its interface has now")};
+  }
 }
 
 // A guest that has run cannot choose whose interface the point will take next.
-void Bindings::keep(const Link& link, Binding& binding) {
-  const bool is_same = binding.last && binding.last->index == link.index;
+void Bindings::keep(const Link& link, const Key& key, Binding& binding) {
+  const bool is_same = binding.last && (binding.last->index == link.index || is_last(link, binding));
   Link kept = link;
-  if (is_same && binding.has_run) kept.guest = binding.last->guest;
+  if (is_same && binding.has_run) {
+    kept.guest = binding.last->guest;
+    kept.is_anonymous = binding.last->is_anonymous;
+  }
+  if (link.guest && !is_last(link, binding)) {
+    const Result<std::string> mark = add_mark(link, key.name);
+    if (!mark && !is_same) spdlog::warn("{}", mark.error().message);
+    const std::string before = std::exchange(binding.mark, mark ? *mark : "");
+    is_unsaved_ |= binding.mark != before;
+  }
   const bool has_run = link.is_running || (is_same && binding.has_run);
-  is_unsaved_ |= !is_same || has_run != binding.has_run || kept.guest != binding.last->guest ||
-                 kept.address != binding.last->address;
+  is_unsaved_ |= !is_same || kept.index != binding.last->index || has_run != binding.has_run ||
+                 kept.guest != binding.last->guest || kept.address != binding.last->address;
   binding.last = std::move(kept);
   binding.has_run = has_run;
-  binding.has_left = false;
-}
-
-// An index may have gone to another interface while no process watched.
-void Bindings::load() {
-  const Result<std::string> bytes = io::read_file(file_);
-  if (!bytes && bytes.error().code == Code::kNotFound) return;
-  pb::SavedBindings saved;
-  if (!bytes || !saved.ParseFromString(*bytes) || saved.format() != kBindingsFormat)
-    return spdlog::warn("{} is unreadable, so each point takes the interface that has its name",
-                        file_.string());
-  for (const pb::SavedBindings::Binding& each : saved.bindings()) {
-    Key key{each.chain(), each.name(), {}, each.reserved()};
-    std::ranges::transform(each.identities(), std::back_inserter(key.identities), mac_of_bytes);
-    Link last{.address = mac_of_bytes(each.address())};
-    if (!each.guest().empty()) last.guest = mac_of_bytes(each.guest());
-    if (saved.boot() == boot_ && each.index() > 0) {
-      if (const Result<Link> now = find_link(each.index()); now && now->address == last.address)
-        last.index = now->index;
-    }
-    bindings_[key] = {.last = last, .has_run = each.has_run()};
-  }
-}
-
-std::string Bindings::serialize() const {
-  pb::SavedBindings saved;
-  saved.set_format(kBindingsFormat);
-  saved.set_boot(boot_);
-  for (const auto& [key, binding] : bindings_) {
-    if (!binding.last) continue;
-    pb::SavedBindings::Binding& each = *saved.add_bindings();
-    each.set_chain(key.chain);
-    each.set_name(key.name);
-    for (const MacAddress& identity : key.identities) each.add_identities(bytes_of_mac(identity));
-    each.set_reserved(key.reserved);
-    each.set_index(binding.last->index);
-    each.set_address(bytes_of_mac(binding.last->address));
-    if (binding.last->guest) each.set_guest(bytes_of_mac(*binding.last->guest));
-    each.set_has_run(binding.has_run);
-  }
-  return saved.SerializeAsString();
-}
-
-void Bindings::save() {
-  if (saving_.valid()) {
-    if (saving_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return;
-    if (!saving_.get()) retry_at_ = io::monotonic_now() + kBindingsRetry;
-  }
-  if (file_.empty() || (!is_unsaved_ && io::monotonic_now() < retry_at_)) return;
-  is_unsaved_ = false;
-  retry_at_ = kForever;
-  saving_ = std::async(std::launch::async, [file = file_, bytes = serialize()] {
-    const Status written = io::write_file(file, bytes);
-    if (!written) spdlog::warn("{}", written.error().message);
-    return static_cast<bool>(written);
-  });
+  binding.has_gap = binding.has_left = false;
+  binding.suspects.clear();
 }
 
 }  // namespace cw::kernel

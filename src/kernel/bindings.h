@@ -5,6 +5,7 @@
 
 #include "base/time.h"
 #include "base/verdict.h"
+#include "control.pb.h"
 #include "kernel/links.h"
 
 namespace cw::kernel {
@@ -12,13 +13,14 @@ namespace cw::kernel {
 // Says which interface each of a node's points means, as interfaces come and go. Hypervisors use names again,
 // so a point belongs to a guest, and its name only finds candidates:
 //
-// - A point stays with its interface for as long as that exists, whatever it is called.
+// - A point stays with its interface for as long as that exists, whatever it is called. It knows a guest's
+//   interface again by its mark. Only a tap device that is given another guest's address is let go.
 // - A port takes an interface that has or has had its name, and shows one of its identities.
 // - Any other point takes the first interface of its name, and from then on only one that shows the same
-//   guest, or a guest that the chain's points give for that name. A file keeps that across restarts.
+//   guest, or a guest that the chain's points give for that name. A file keeps that, and so does the cluster.
 //
-// It is idle while no frame can pass it, and blind where that cannot be told. Nothing here is read from what
-// the virtual switch keeps, so the switch cannot make a live port look absent.
+// Without an interface it is blind while any that runs may be its own, and otherwise idle. Nothing here is
+// read from what the virtual switch keeps, so the switch cannot make a live port look absent.
 class Bindings {
  public:
   struct Key {
@@ -45,18 +47,23 @@ class Bindings {
     bool may_have_missed = false;
   };
 
-  // With an empty path it keeps no file.
-  explicit Bindings(std::filesystem::path file);
+  // With an empty path it keeps no file. If it `awaits_recall`, no point takes its first guest before that.
+  Bindings(std::filesystem::path file, bool awaits_recall);
   ~Bindings();
 
   // Each key comes with the Ethernet addresses that the chain's points give for its name. The chain's other
-  // keys are forgotten.
+  // keys are forgotten. Until they have once been `confirmed`, new ones may be of guests that came long ago.
   using Wanted = std::map<Key, std::set<MacAddress>>;
-  void set_chain(ChainId chain, const Wanted& wanted);
+  void set_chain(ChainId chain, const Wanted& wanted, bool confirmed = true);
 
   const Outcome& at(const Key& key) const { return bindings_.at(key).outcome; }
 
   std::vector<Change> hear(const LinkNews& news);
+  bool has_work() const { return has_work_; }  // For hear(), even without news.
+
+  // What the cluster is to keep, and what it has kept.
+  pb::SavedBindings of_names() const;
+  void recall(const pb::SavedBindings& saved);
 
   // Begins to write what has changed, on another thread. Call it often.
   void save();
@@ -66,29 +73,45 @@ class Bindings {
     bool is_wanted = false;  // Otherwise only the file has it so far.
     std::set<MacAddress> listed;
     std::optional<Link> last;  // The interface that it has or last had. Its index is 0 once that has gone.
+    std::string mark;          // That one's, if it is a guest's.
     bool has_run = false;      // Until then its guest's address may still be set.
-    bool is_unsure = false;    // Linux did not answer, so any news makes it ask again.
+    bool is_unsure = false;    // Any news makes it ask again.
+    bool has_gap = false;      // It lacks some news, and has yet to look at every interface instead.
     bool has_left = false;     // Its interface may live on in another namespace.
-    int suspect = 0;    // It had the name as the tap started: another guest's, or its own with a new address.
-    std::set<int> met;  // The living interfaces that it has judged.
+    std::set<int> suspects;    // Living interfaces that may be its own, though it cannot take them.
+    std::set<int> strangers;   // Those that are known to be other ports'.
+    std::set<int> met;         // The living interfaces that it has judged.
     Outcome outcome;
   };
 
   enum class Owner : uint8_t { kOwn, kAnother, kUnknown };
   static Owner owner_of(const Link& link, const Key& key, const Binding& binding);
-  static Outcome judge(const Link& link, const Key& key, const Binding& binding);
+  static bool knows_guest(const Key& key, const Binding& binding);
+  static bool is_last(const Link& link, const Binding& binding);
+  static bool is_readdressed(const Link& link, const Key& key, const Binding& binding);
+  static bool has_lost_last(const Binding& binding);
+  Outcome judge(const Link& link, const Key& key, const Binding& binding) const;
   void inherit(const Key& key, const Wanted& wanted);
-  void clear_suspects();
   void follow(const Key& key, Binding& binding, const LinkNews& news);
   void resolve(const Key& key, Binding& binding);
-  void keep(const Link& link, Binding& binding);
+  Status search(const Key& key, Binding& binding);
+  bool is_another_ports(const Link& link, const Key& key) const;
+  void weigh_suspects(const Key& key, Binding& binding);
+  void keep(const Link& link, const Key& key, Binding& binding);
+  void review_soon(Binding& binding);
+
+  // These are in saved_bindings.cc.
   void load();
-  std::string serialize() const;
+  std::pair<Key, Binding> unpack(const pb::SavedBindings::Binding& saved, const std::string& boot) const;
+  pb::SavedBindings pack(bool names_only) const;
 
   std::filesystem::path file_;
   std::string boot_;
   std::map<Key, Binding> bindings_;
-  std::set<ChainId> chains_;  // That this process has been given.
+  std::set<ChainId> confirmed_;                     // The chains of which it has had every key.
+  std::optional<Result<std::vector<Link>>> links_;  // All that there are, until there is news of any.
+  bool awaits_recall_;
+  bool has_work_ = false;
   bool is_unsaved_ = false;
   Nanos retry_at_ = kForever;  // After a write that failed.
   std::future<bool> saving_;

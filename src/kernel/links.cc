@@ -1,17 +1,25 @@
 #include "kernel/links.h"
 
 #include <linux/if_link.h>
+#include <linux/net_namespace.h>
 #include <net/if.h>
 #include <net/if_arp.h>
+#include <sodium.h>
 
 #include <system_error>
 
 #include "kernel/netlink.h"
+#include "kernel/udev.h"
 
 namespace cw::kernel {
 namespace {
 
 constexpr unsigned kHasCarrier = 1 << 16;  // IFF_LOWER_UP, whose header clashes with net/if.h.
+constexpr std::string_view kMarkPrefix = "chainwitness/";  // No primary name has a slash.
+
+bool is_running(const ifinfomsg& head) {
+  return (head.ifi_flags & IFF_UP) != 0 && (head.ifi_flags & kHasCarrier) != 0;
+}
 
 Status ask_for_link(Netlink request, const Netlink::Visit& visit) {
   request.add_value(IFLA_EXT_MASK, uint32_t{RTEXT_FILTER_SKIP_STATS});
@@ -19,44 +27,89 @@ Status ask_for_link(Netlink request, const Netlink::Visit& visit) {
   return !asked && errno == ENODEV ? Error{Code::kNotFound, asked.error().message} : asked;
 }
 
-std::optional<MacAddress> address_of_peer(int peer, std::optional<int32_t> space) {
-  Netlink request(RTM_GETLINK, 0, ifinfomsg{.ifi_index = peer});
+Netlink request_in(std::optional<int32_t> space, uint16_t flags, int index) {
+  Netlink request(RTM_GETLINK, flags, ifinfomsg{.ifi_index = index});
   if (space) request.add_value(IFLA_TARGET_NETNSID, *space);
-  std::optional<MacAddress> address;
-  std::ignore = ask_for_link(std::move(request), [&](Bytes message) {
-    address = number_in<MacAddress>(message.subspan(sizeof(ifinfomsg)), IFLA_ADDRESS);
-  });
-  return address;
+  return request;
 }
 
 // A veth's own address says nothing of its guest: Calico gives all the same, and udev derives it from the
 // name.
-Result<Link> describe_link(Netlink request) {
-  Link link;
-  std::optional<int> peer;
-  std::optional<int32_t> space;
-  const Status asked = ask_for_link(std::move(request), [&](Bytes message) {
-    const auto head = packet::load<ifinfomsg>(message.data());
-    const Bytes attributes = message.subspan(sizeof head);
-    const bool is_up = (head.ifi_flags & IFF_UP) != 0;
-    link = {head.ifi_index,
-            text_in(attributes, IFLA_IFNAME),
-            head.ifi_type == ARPHRD_ETHER || head.ifi_type == ARPHRD_LOOPBACK,
-            is_up,
-            is_up && (head.ifi_flags & kHasCarrier) != 0,
-            number_in<MacAddress>(attributes, IFLA_ADDRESS).value_or(MacAddress())};
-    const std::string kind = text_in(value_in(attributes, IFLA_LINKINFO), IFLA_INFO_KIND);
-    if (kind == "veth" || kind == "netkit") peer = number_in<int>(attributes, IFLA_LINK);
-    if (peer || kind == "tun" || kind == "macvtap") link.guest = link.address;
-    space = number_in<int32_t>(attributes, IFLA_LINK_NETNSID);
+void look_at_peer(Link& link, int peer, std::optional<int32_t> space) {
+  link.has_peer = true;
+  link.guest = link.address;
+  link.is_anonymous = true;
+  std::ignore = ask_for_link(request_in(space, 0, peer), [&](Bytes message) {
+    const Bytes attributes = message.subspan(sizeof(ifinfomsg));
+    link.guest = number_in<MacAddress>(attributes, IFLA_ADDRESS).value_or(link.address);
+    link.is_anonymous = link.guest == udev_address(text_in(attributes, IFLA_IFNAME));
   });
-  if (!asked) return asked.error();
-  link.has_peer = peer.has_value();
-  if (peer) link.guest = address_of_peer(*peer, space).value_or(link.address);
+}
+
+// `space` is the namespace that the message is of, unless that is this one.
+Link parse_link(Bytes message, std::optional<int32_t> space) {
+  const auto head = packet::load<ifinfomsg>(message.data());
+  const Bytes attributes = message.subspan(sizeof head);
+  Link link{.index = head.ifi_index,
+            .name = text_in(attributes, IFLA_IFNAME),
+            .is_ethernet = head.ifi_type == ARPHRD_ETHER || head.ifi_type == ARPHRD_LOOPBACK,
+            .is_up = (head.ifi_flags & IFF_UP) != 0,
+            .is_running = is_running(head),
+            .address = number_in<MacAddress>(attributes, IFLA_ADDRESS).value_or(MacAddress()),
+            .is_abroad = space.has_value()};
+  for (const Attribute& each : attributes_in(value_in(attributes, IFLA_PROP_LIST))) {
+    std::string name(each.value.begin(), std::ranges::find(each.value, 0));
+    if (name.starts_with(kMarkPrefix)) link.marks.push_back(std::move(name));
+  }
+  const std::string kind = text_in(value_in(attributes, IFLA_LINKINFO), IFLA_INFO_KIND);
+  const std::optional<int> peer = number_in<int>(attributes, IFLA_LINK);
+  if (peer && (kind == "veth" || kind == "netkit")) {
+    const std::optional<int32_t> peers_space = number_in<int32_t>(attributes, IFLA_LINK_NETNSID);
+    look_at_peer(link, *peer, peers_space ? peers_space : space);
+  } else if (kind == "tun" || kind == "macvtap") {
+    link.guest = link.address;
+    const bool is_the_guests = kind == "macvtap" || link.address[0] == 0xfe || link.address[0] == 0xfa;
+    link.is_anonymous = !is_the_guests || link.address == udev_address(link.name);
+  }
   return link;
 }
 
+Result<Link> describe_link(Netlink request) {
+  Link link;
+  const Status asked =
+      ask_for_link(std::move(request), [&](Bytes message) { link = parse_link(message, std::nullopt); });
+  if (!asked) return asked.error();
+  return link;
+}
+
+// A namespace gets an id for itself once it asks about a veth that leads back to it.
+Result<std::set<int32_t>> other_namespaces() {
+  using Head = uint32_t;  // An rtgenmsg, with its padding.
+  const auto id_in = [](Bytes message) {
+    return number_in<int32_t>(message.subspan(sizeof(Head)), NETNSA_NSID).value_or(NETNSA_NSID_NOT_ASSIGNED);
+  };
+  std::set<int32_t> ids;
+  Status asked = Netlink(RTM_GETNSID, NLM_F_DUMP, Head()).send("list namespaces", [&](Bytes message) {
+    ids.insert(id_in(message));
+  });
+  if (asked) {
+    asked = Netlink(RTM_GETNSID, 0, Head())
+                .add_value(NETNSA_PID, static_cast<uint32_t>(gettid()))
+                .send("find this namespace", [&](Bytes message) { ids.erase(id_in(message)); });
+  }
+  if (!asked) return asked.error();
+  return ids;
+}
+
 }  // namespace
+
+// libvirt and OpenStack give a tap device its guest's address, with fe for its first byte, or fa if that was
+// fe.
+bool shows(const Link& link, const MacAddress& guest) {
+  MacAddress on_tap_device = guest;
+  on_tap_device[0] = guest[0] == 0xfe ? 0xfa : 0xfe;
+  return guest == link.address || guest == link.guest || (link.guest && on_tap_device == link.address);
+}
 
 Result<Link> find_link(int index) {
   return describe_link(Netlink(RTM_GETLINK, 0, ifinfomsg{.ifi_index = index}));
@@ -66,6 +119,42 @@ Result<Link> find_link(const std::string& name) {
   Netlink request(RTM_GETLINK, 0, ifinfomsg{});
   request.add(IFLA_IFNAME, name);
   return describe_link(std::move(request));
+}
+
+// A namespace may have gone since it was listed, or be closed to this process.
+Result<std::vector<Link>> list_links() {
+  const Result<std::set<int32_t>> others = other_namespaces();
+  if (!others) return others.error();
+  std::vector<std::optional<int32_t>> spaces{std::nullopt};
+  spaces.insert(spaces.end(), others->begin(), others->end());
+  std::vector<Link> links;
+  for (const std::optional<int32_t> space : spaces) {
+    const Status listed = ask_for_link(request_in(space, NLM_F_DUMP, 0),
+                                       [&](Bytes message) { links.push_back(parse_link(message, space)); });
+    if (!listed && (!space || listed.error().code == Code::kUnavailable)) return listed.error();
+  }
+  return links;
+}
+
+std::optional<std::string> mark_of(const Link& link, const std::string& name) {
+  const std::string start = fmt::format("{}{}/", kMarkPrefix, name);
+  const auto mark =
+      std::ranges::find_if(link.marks, [&](const std::string& each) { return each.starts_with(start); });
+  return mark == link.marks.end() ? std::nullopt : std::optional(*mark);
+}
+
+Result<std::string> add_mark(const Link& link, const std::string& name) {
+  if (std::optional<std::string> mark = mark_of(link, name)) return *std::move(mark);
+  uint64_t serial = 0;
+  randombytes_buf(&serial, sizeof serial);
+  std::string mark = fmt::format("{}{}/{:016x}", kMarkPrefix, name, serial);
+  const Status added = Netlink(RTM_NEWLINKPROP, NLM_F_CREATE, ifinfomsg{.ifi_index = link.index})
+                           .open(IFLA_PROP_LIST)
+                           .add(IFLA_ALT_IFNAME, mark)
+                           .close()
+                           .send(fmt::format("give {} an alternative name", link.name));
+  if (!added) return added.error();
+  return mark;
 }
 
 std::string name_of_link(int index) {
@@ -105,6 +194,9 @@ LinkNews read_link_news(int socket) {
     if (!of_link) news.refiltered.insert(index);
     if (!of_link || message.place.ifi_family != AF_UNSPEC) continue;  // A bridge tells of its ports too.
     news.names[text_in(message.attributes, IFLA_IFNAME)][index] |= (message.place.ifi_flags & IFF_UP) != 0;
+    if (is_running(message.place)) news.ran.insert(index);
+    if (const auto address = number_in<MacAddress>(message.attributes, IFLA_ADDRESS))
+      news.addresses[index].insert(*address);
     if (type != RTM_DELLINK) continue;
     news.deleted.insert(index);
     if (number_in<int>(message.attributes, IFLA_NEW_IFINDEX)) news.moved.insert(index);

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/point.h"
 #include "os/udp.h"
@@ -23,21 +25,45 @@ struct Link {
   // a bridge or a tunnel, which lead to no one guest.
   std::optional<MacAddress> guest;
   bool has_peer = false;  // Then its guest may be able to change that.
+
+  // That may be what every guest with this name shows. It is so for an address that udev derives from a name,
+  // and for a tap device's that is not of libvirt's form.
+  bool is_anonymous = false;
+
+  std::vector<std::string> marks;  // The alternative names that taps have given it.
+  bool is_abroad = false;          // It is in another namespace, of which `index` is too.
 };
+
+// Whether it shows a guest that has this address.
+bool shows(const Link& link, const MacAddress& guest);
+bool shows_one_of(const Link& link, const auto& guests) {
+  return std::ranges::any_of(guests, [&](const MacAddress& guest) { return shows(link, guest); });
+}
 
 // kNotFound only if Linux says that there is none. A name may be an alternative one.
 Result<Link> find_link(int index);
 Result<Link> find_link(const std::string& name);
 inline bool is_missing(const Result<Link>& link) { return !link && link.error().code == Code::kNotFound; }
 
+// With those of every namespace that this one has an id for. Linux gives one to where an interface moves.
+Result<std::vector<Link>> list_links();
+
+// Linux uses names, addresses and indexes again. A mark is random, and goes only with its interface. It also
+// records a name that the interface has had. An interface needs only one for each name, whichever tap gave
+// it.
+std::optional<std::string> mark_of(const Link& link, const std::string& name);
+Result<std::string> add_mark(const Link& link, const std::string& name);
+
 std::string name_of_link(int index);  // For a message.
 
 // What may have changed.
 struct LinkNews {
   std::set<int> interfaces;
-  std::set<int> refiltered;  // Those of them whose qdiscs or filters have,
-  std::set<int> deleted;     // those that have left the namespace,
-  std::set<int> moved;       // and those of these that live on in another.
+  std::set<int> refiltered;                       // Those of them whose qdiscs or filters have,
+  std::set<int> deleted;                          // those that have left the namespace,
+  std::set<int> moved;                            // and those of these that live on in another.
+  std::set<int> ran;                              // Those that were running at some time.
+  std::map<int, std::set<MacAddress>> addresses;  // That each has had.
 
   // Each name that was told of, the interfaces that have had it, and whether each was up meanwhile.
   std::map<std::string, std::map<int, bool>> names;

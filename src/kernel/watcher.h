@@ -24,6 +24,7 @@ struct WatcherOptions {
   size_t bulk_ring_bytes = 8 * ring_bytes;
   bool adds_clsact = false;        // As in Hooks::Owner.
   std::filesystem::path bindings;  // The file of its Bindings.
+  bool awaits_recall = false;      // Likewise.
 };
 
 struct WatcherStats {
@@ -75,6 +76,10 @@ class Watcher {
   std::vector<Hooks::Attachment> give_up();
   std::set<ChainId> take_over(std::vector<Hooks::Attachment> attachments);
   std::set<ChainId> drain_last(Sink& sink);
+
+  // What recall() changes takes effect at the next drain.
+  void recall(const pb::SavedBindings& kept) { bindings_.recall(kept); }
+  pb::SavedBindings bindings_of_names() const { return bindings_.of_names(); }
 
   WatcherStats stats() const;
   pb::PortStates port_states(ChainId id) const;  // Of the chain's ports that are in its sets.
@@ -174,7 +179,7 @@ class Watcher {
   io::Descriptor events_;
   std::optional<Loaded> loaded_;
   QueueWatch queues_;
-  Bindings bindings_{options_.bindings};
+  Bindings bindings_{options_.bindings, options_.awaits_recall};
   Status last_load_;
   Nanos next_load_ = kLongAgo;
   std::map<ChainId, pb::Chain> awaiting_load_;

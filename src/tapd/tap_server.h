@@ -24,6 +24,7 @@ struct TapServerOptions {
   Nanos tick = 0;                // How long packets gather on a busy tap. 0 suits it to the load.
   std::filesystem::path folder;  // Where it meets the node's last process, and its next. May be empty.
   bool adds_clsact = false;      // As in kernel::Hooks::Owner.
+  bool awaits_recall = false;    // As in kernel::Bindings.
 };
 
 struct TapServerStats {
@@ -63,6 +64,10 @@ class TapServer {
 
   // Watches the chain for that long, and replies with a TapSurvey.
   void survey(const pb::Chain& settings, Nanos length, const Runtime::Reply& reply);
+
+  // As kernel::Bindings' recall() and of_names(). Both come after the chains that have been set.
+  void recall(const pb::SavedBindings& kept);
+  pb::SavedBindings bindings();
 
   TapServerStats stats();
   const io::Endpoint& packet_endpoint() const { return endpoints_.front(); }

@@ -1,8 +1,10 @@
 #include <fcntl.h>
-#include <gtest/gtest-spi.h>
+#include <fmt/ranges.h>
 #include <linux/if_tun.h>
 #include <sys/ioctl.h>
 
+#include "kernel/udev.h"
+#include "os/files.h"
 #include "tests/kernel/watcher_fixture.h"
 
 // Guests come and go, and their interfaces' names are used again.
@@ -31,20 +33,51 @@ class PortsTest : public WatcherTest {
     std::filesystem::remove(file);
   }
 
-  void lose_disk() {
+  // Whatever `meanwhile` does, no process hears of.
+  void lose_disk(const std::function<void()>& meanwhile = [] {}) {
+    const pb::SavedBindings kept = watcher->bindings_of_names();
     watcher.reset();
     std::filesystem::remove(file);
+    meanwhile();
+    restart(true);
+    watcher->recall(kept);
+    watcher->set_chain(settings);
+  }
+
+  // Each kind of gap in its news.
+  enum class Gap : uint8_t { kOverflow, kRestart, kLostDisk };
+  static constexpr std::array kGaps{Gap::kOverflow, Gap::kRestart, Gap::kLostDisk};
+
+  void unheard(Gap gap, const std::function<void()>& change) {
+    if (gap == Gap::kLostDisk) return lose_disk(change);
+    if (gap == Gap::kRestart) watcher.reset();
+    if (gap == Gap::kOverflow) {
+      OwnNetwork::run(
+          "for i in $(seq $(($(cat /proc/sys/net/core/rmem_default || echo 212992) / 1000))); do "
+          "echo link set dev b mtu 1400; echo link set dev b mtu 1500; done | ip -batch -");
+    }
+    change();
+    if (gap == Gap::kOverflow) return;
     restart();
     watcher->set_chain(settings);
   }
 
-  void restart() {
+  void forget_all() {
+    OwnNetwork::run("for name in vm own guest; do ip link delete dev $name 2>/dev/null; done; true");
+    watcher.reset();
+    std::filesystem::remove(file);
+    restart();
+    settings.Clear();
+  }
+
+  void restart(bool awaits_recall = false) {
     watcher.reset();
     watcher = std::move(*Watcher::open({.role = tap::Role::kExit,
                                         .node = "e",
                                         .ring_bytes = 1 << 20,
                                         .adds_clsact = true,
-                                        .bindings = file}));
+                                        .bindings = file,
+                                        .awaits_recall = awaits_recall}));
   }
 
   void watch(const std::string& point) {
@@ -65,9 +98,37 @@ class PortsTest : public WatcherTest {
   }
 
   // Every host's end has one address, as with Calico.
-  static void boot(const std::string& mac) {
-    OwnNetwork::run("ip link add name vm address ee:ee:ee:ee:ee:ee type veth peer name guest address " + mac +
+  static void boot(const std::string& mac, const std::string& options = "") {
+    OwnNetwork::run("ip link add name vm " + options +
+                    " address ee:ee:ee:ee:ee:ee type veth peer name guest address " + mac +
                     " && ip link set dev guest up && ip link set dev vm up");
+  }
+
+  // It runs for as long as the result lasts.
+  static io::Descriptor boot_on_tap_device(const std::string& address) {
+    io::Descriptor guest(open("/dev/net/tun", O_RDWR | O_CLOEXEC));
+    ifreq request{{"vm"}};
+    request.ifr_flags = IFF_TAP | IFF_NO_PI;
+    EXPECT_EQ(ioctl(guest.get(), TUNSETIFF, &request), 0);
+    OwnNetwork::run(fmt::format("ip link set dev vm address {} up", address));
+    return guest;
+  }
+
+  static io::Descriptor new_namespace() {
+    io::Descriptor other(-1);
+    std::jthread([&] {
+      ASSERT_EQ(unshare(CLONE_NEWNET), 0);
+      other = io::Descriptor(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC));
+    }).join();
+    return other;
+  }
+
+  static void move(const std::string& name, const io::Descriptor& space) {
+    OwnNetwork::run(fmt::format("ip link set dev {} netns /proc/{}/fd/{}", name, getpid(), space.get()));
+  }
+
+  static void take_address(const std::string& mac) {
+    OwnNetwork::run("ip link set dev guest address " + mac);
   }
 
   static void stop() { OwnNetwork::run("ip link delete dev vm"); }
@@ -98,6 +159,14 @@ class PortsTest : public WatcherTest {
   pb::PortStates::State state_of(int port) {
     drain();
     return watcher->port_states(1).ports(port).state();
+  }
+
+  void expect_blind() {
+    drain();
+    const Nanos since = io::monotonic_now();
+    drain();
+    EXPECT_TRUE(unwatched(1, Side::kIn, since, watcher->through()));
+    EXPECT_NE(watcher->stats().trouble, "");
   }
 
   void expect_no_lapse() {
@@ -188,10 +257,11 @@ TEST_F(PortsTest, AReservedNameIsFollowed) {
 TEST_F(PortsTest, APortIsAbsentUntilItsOwnGuestComes) {
   put_port();
   EXPECT_EQ(state_of(0), pb::PortStates::ABSENT);
-  boot(kStranger);
-  EXPECT_FALSE(logs_a_frame());
-  EXPECT_EQ(state_of(0), pb::PortStates::ABSENT);
-  stop();
+  {
+    const io::Descriptor stranger = boot_on_tap_device("fe:00:00:00:07:07");
+    EXPECT_FALSE(logs_a_frame());
+    EXPECT_EQ(state_of(0), pb::PortStates::ABSENT);
+  }
   drain();
   boot(kGuest);
   EXPECT_TRUE(logs_a_frame());
@@ -269,12 +339,8 @@ TEST_F(PortsTest, N4602_APortThatLivesOnInAnotherNamespaceIsBlind) {
   boot(kGuest);
   put_port();
   await_audit();
-  io::Descriptor other(-1);
-  std::jthread([&] {
-    ASSERT_EQ(unshare(CLONE_NEWNET), 0);
-    other = io::Descriptor(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC));
-  }).join();
-  OwnNetwork::run(fmt::format("ip link set dev vm netns /proc/{}/fd/{}", getpid(), other.get()));
+  const io::Descriptor other = new_namespace();
+  move("vm", other);
   EXPECT_EQ(state_of(0), pb::PortStates::BLIND);
 }
 
@@ -305,20 +371,284 @@ TEST_F(PortsTest, N4604_AGuestIsSavedOnceTheDiskTakesItAgain) {
   EXPECT_FALSE(logs_a_frame());
 }
 
-TEST_F(PortsTest, Open_N4605_ATapThatHasLostItsDiskFollowsNoNameToAStranger) {
+TEST_F(PortsTest, N4605_ATapThatHasLostItsDiskFollowsNoNameToAStranger) {
   boot(kGuest);
   watch("vm:tx");
   stop();
   boot(kStranger);
   lose_disk();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(logs_a_frame()), "");
+  EXPECT_FALSE(logs_a_frame());
+  expect_blind();
+  lose_disk(stop);
+  sink = {};
+  expect_no_lapse();
+  boot(kGuest);
+  EXPECT_TRUE(logs_a_frame());
 }
 
-TEST_F(PortsTest, Open_N4606_AGuestThatChangesItsAddressBeforeTheTapLooksIsNotAbsent) {
+TEST_F(PortsTest, N4605_AnOldDiskTakesNoFirstGuestUntilTheClusterHasAnswered) {
+  boot(kGuest);
+  watch("vm:tx");
+  for (const bool is_known : {true, false}) {
+    const pb::SavedBindings kept = is_known ? watcher->bindings_of_names() : pb::SavedBindings();
+    watcher.reset();
+    std::filesystem::remove(file);
+    stop();
+    boot(kStranger);
+    restart(true);
+    watcher->set_chain(settings);
+    EXPECT_FALSE(logs_a_frame());
+    expect_blind();
+    watcher->recall(kept);
+    EXPECT_EQ(logs_a_frame(), !is_known);
+  }
+}
+
+TEST_F(PortsTest, N4605_TheClustersGuestReplacesThatOfAnOldDisk) {
+  boot(kStranger);
+  watch("vm:tx");
+  watcher.reset();
+  const std::string old = *io::read_file(file);
+  forget_all();
+  boot(kGuest);
+  watch("vm:tx");
+  const pb::SavedBindings kept = watcher->bindings_of_names();
+  watcher.reset();
+  ASSERT_TRUE(io::write_file(file, old));
+  stop();
+  boot(kStranger);
+  restart(true);
+  watcher->set_chain(settings);
+  watcher->recall(kept);
+  EXPECT_FALSE(logs_a_frame());
+}
+
+TEST_F(PortsTest, N4605_AnAddressThatAnyGuestMayShowIsNoGuests) {
+  std::vector<std::string> addresses{"02:61:00:00:00:01"};
+  if (const auto derived = udev_address("vm"))
+    addresses.push_back(fmt::format("{:02x}", fmt::join(*derived, ":")));
+  for (const std::string& address : addresses) {
+    forget_all();
+    io::Descriptor guest = boot_on_tap_device(address);
+    watch("vm:tx");
+    for (const Gap gap : kGaps) {
+      unheard(gap, [] {});
+      EXPECT_TRUE(find_link("vm")->is_anonymous);
+      drain();
+      EXPECT_EQ(watcher->stats().unwatched, 0) << "it is the same interface";
+    }
+    guest = io::Descriptor(-1);
+    guest = boot_on_tap_device(address);
+    expect_blind();
+    EXPECT_THAT(watcher->stats().trouble, HasSubstr("may be another guest's"));
+  }
+}
+
+TEST_F(PortsTest, N4605_NorIsOneThatUdevGaveAVethsOtherEnd) {
+  const std::optional<MacAddress> derived = udev_address("guest");
+  if (!derived) GTEST_SKIP() << "it needs /etc/machine-id";
+  const std::string address = fmt::format("{:02x}", fmt::join(*derived, ":"));
+  boot(address);
+  watch("vm:tx");
+  stop();
+  boot(address);
+  EXPECT_FALSE(logs_a_frame());
+}
+
+TEST_F(PortsTest, N4605_AGuestOfLibvirtIsStillWatchedWhenItReturns) {
+  io::Descriptor guest = boot_on_tap_device("fe:00:00:00:01:01");
+  watch("vm:tx");
+  lose_disk([&] {
+    guest = io::Descriptor(-1);
+    guest = boot_on_tap_device("fe:00:00:00:01:01");
+  });
+  drain();
+  EXPECT_EQ(watcher->stats().unwatched, 0);
+  EXPECT_EQ(watcher->bindings_of_names().bindings(0).index(), index_of("vm"));
+}
+
+TEST_F(PortsTest, N4605_AStrangerThatGotTheOldIndexUnheardIsNotTaken) {
+  for (const bool as_port : {false, true}) {
+    for (const Gap gap : kGaps) {
+      forget_all();
+      boot(kGuest);
+      as_port ? put_port() : watch("vm:tx");
+      ASSERT_TRUE(logs_a_frame());
+      unheard(gap, [index = index_of("vm")] {
+        stop();
+        boot(kStranger, fmt::format("index {}", index));
+      });
+      EXPECT_FALSE(logs_a_frame()) << as_port << static_cast<int>(gap);
+    }
+  }
+}
+
+TEST_F(PortsTest, N4605_AMarkedInterfaceIsKnownUnderAnyNameAndAddress) {
+  for (const Gap gap : kGaps) {
+    forget_all();
+    boot(kGuest);
+    watch("vm:tx");
+    unheard(gap, [] {
+      take_address(kStranger);
+      rename("own");
+    });
+    EXPECT_TRUE(logs_a_frame("own")) << static_cast<int>(gap);
+  }
+}
+
+TEST_F(PortsTest, N5151_ATapDeviceThatIsGivenToAnotherGuestIsLetGo) {
+  for (const bool as_port : {false, true}) {
+    forget_all();
+    const io::Descriptor guest = boot_on_tap_device("fe:00:00:00:01:01");
+    as_port ? put_port() : watch("vm:tx");
+    OwnNetwork::run("ip link set dev vm address fe:00:00:00:07:07");
+    EXPECT_FALSE(logs_a_frame());
+    expect_blind();
+    unheard(Gap::kRestart, [] {});
+    EXPECT_FALSE(logs_a_frame());
+    expect_blind();
+    OwnNetwork::run("ip link set dev vm address fe:00:00:00:01:01");
+    EXPECT_TRUE(logs_a_frame());
+  }
+}
+
+// The proof in N4605: a stranger with both the name and the guest's own address is that guest, come back.
+TEST_F(PortsTest, N4605_NothingTellsAStrangerWithTheGuestsOwnAddress) {
+  boot(kGuest);
+  watch("vm:tx");
+  lose_disk([] {
+    stop();
+    boot(kGuest);
+  });
+  EXPECT_TRUE(logs_a_frame());
+}
+
+TEST_F(PortsTest, N4606_AGuestThatChangesItsAddressBeforeTheTapLooksIsNotAbsent) {
   put_port();
   boot(kGuest);
-  OwnNetwork::run(fmt::format("ip link set dev guest address {}", kStranger));
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state_of(0), pb::PortStates::ABSENT), "");
+  take_address(kStranger);
+  EXPECT_EQ(state_of(0), pb::PortStates::BLIND);
+  EXPECT_FALSE(logs_a_frame());
+  rename("own");
+  expect_blind();
+  OwnNetwork::run("ip link delete dev own");
+  EXPECT_EQ(state_of(0), pb::PortStates::ABSENT);
+  sink = {};
+  expect_no_lapse();
+}
+
+TEST_F(PortsTest, N4606_SuchAVethExcusesOnlyTheTimeThatItRan) {
+  put_port();
+  OwnNetwork::run(fmt::format("ip link add name vm up type veth peer name guest address {}", kStranger));
+  EXPECT_EQ(state_of(0), pb::PortStates::ABSENT);
+  expect_no_lapse();
+  const Nanos before = io::monotonic_now();
+  OwnNetwork::run(
+      "ip link set dev guest up && until ip link show dev vm | grep -q 'state UP'; do sleep 0.01; done");
+  stop();
+  const Nanos after = io::monotonic_now();
+  drain();
+  EXPECT_TRUE(unwatched(1, Side::kIn, before, after));
+}
+
+TEST_F(PortsTest, N4606_AStrangersVethExcusesNothingIfTheRowGivesItsHostEnd) {
+  put_port();
+  settings.mutable_ports(0)->set_host_mac("02:00:00:00:09:09");
+  watcher->set_chain(settings);
+  boot(kStranger);
+  EXPECT_FALSE(logs_a_frame());
+  EXPECT_EQ(state_of(0), pb::PortStates::ABSENT);
+  expect_no_lapse();
+}
+
+TEST_F(PortsTest, N4606_NorOnceAnotherRowHasHadIt) {
+  put_port();
+  put_port(kStranger);
+  boot(kStranger);
+  drain();
+  settings.mutable_ports()->RemoveLast();
+  watcher->set_chain(settings);
+  OwnNetwork::run("ip link set dev vm mtu 1400");
+  EXPECT_EQ(state_of(0), pb::PortStates::ABSENT);
+  expect_no_lapse();
+}
+
+TEST_F(PortsTest, N4606_ATapDeviceThatHasShownItsGuestIsNotAbsent) {
+  put_port();
+  const io::Descriptor guest = boot_on_tap_device("fe:00:00:00:01:01");
+  OwnNetwork::run("ip link set dev vm address fe:00:00:00:07:07");
+  EXPECT_EQ(state_of(0), pb::PortStates::BLIND);
+}
+
+TEST_F(PortsTest, N4606_NorIsOneThatWasMadeAndRenamedUnheard) {
+  for (const Gap gap : kGaps) {
+    forget_all();
+    put_port();
+    unheard(gap, [] {
+      boot(kGuest);
+      rename("own");
+    });
+    EXPECT_EQ(state_of(0), pb::PortStates::BLIND) << static_cast<int>(gap);
+    EXPECT_FALSE(logs_a_frame("own"));
+    settings.mutable_ports(0)->set_interface("own");
+    watcher->set_chain(settings);
+    EXPECT_TRUE(logs_a_frame("own"));
+  }
+}
+
+TEST_F(PortsTest, N4606_NorOneThatMovedUnheard) {
+  for (const bool was_seen : {false, true}) {
+    for (const Gap gap : kGaps) {
+      forget_all();
+      const io::Descriptor other = new_namespace();
+      if (was_seen) boot(kGuest);
+      put_port();
+      unheard(gap, [&] {
+        if (!was_seen) boot(kGuest);
+        move("vm", other);
+      });
+      EXPECT_EQ(state_of(0), pb::PortStates::BLIND) << was_seen << static_cast<int>(gap);
+      unheard(gap, [] {});
+      EXPECT_EQ(state_of(0), pb::PortStates::BLIND);
+      OwnNetwork::run("ip link delete dev guest");
+      unheard(Gap::kRestart, [] {});
+      EXPECT_EQ(state_of(0), pb::PortStates::ABSENT);
+    }
+  }
+}
+
+TEST_F(PortsTest, N4606_AMarkRecallsTheNameAfterALostDisk) {
+  boot(kGuest);
+  put_port();
+  take_address(kStranger);
+  rename("own");
+  lose_disk();
+  EXPECT_EQ(state_of(0), pb::PortStates::BLIND);
+}
+
+TEST_F(PortsTest, N4606_AGapLeavesAStoppedGuestAbsentBesideOthers) {
+  const io::Descriptor other = new_namespace();
+  boot(kStranger);
+  rename("own");
+  move("own-guest", other);
+  put_port();
+  for (const Gap gap : kGaps) {
+    unheard(gap, [] {});
+    EXPECT_EQ(state_of(0), pb::PortStates::ABSENT);
+    sink = {};
+    expect_no_lapse();
+  }
+}
+
+// The proof in N4606: this is all that the last test's stranger shows.
+TEST_F(PortsTest, N4606_NothingTellsOneThatLostBothNameAndAddressUnheard) {
+  put_port();
+  unheard(Gap::kRestart, [] {
+    boot(kGuest);
+    take_address(kStranger);
+    rename("own");
+  });
+  EXPECT_EQ(state_of(0), pb::PortStates::ABSENT);
 }
 
 TEST_F(PortsTest, ANewPortsLapseIsBoundedByItsCounters) {
@@ -390,6 +720,12 @@ TEST_F(PortsTest, ItIsBlindUntilTheClusterConfirmsThePortsFromItsDisk) {
   drain();
   sink = {};
   expect_no_lapse();
+}
+
+// As udev 252 gave it, on a machine with this id.
+TEST(UdevTest, DerivesAnAddressFromTheMachineAndTheName) {
+  EXPECT_EQ(udev_address("vm", "0123456789abcdef0123456789abcdef"), *parse_mac("0a:a4:94:cc:e6:84"));
+  EXPECT_EQ(udev_address("vm", "uninitialized"), std::nullopt);
 }
 
 TEST(PointNumbersTest, ANumberIsUsedAgainOnlyOnceTheRingIsPastIt) {

@@ -3,19 +3,24 @@
 
 Each second a port is put and its guest starts, and another stops and is deleted. Their names are used again.
 With --names the chain lists a second guest by name alone, which stops, and whose name then goes to a stranger.
+With --lose-disk too, that happens while the tagger is down, and it comes back with an empty disk.
 With --control no guest comes or goes.
 """
 
 # Fixed: P1
 # Fixed: P2 --names
+# Fixed: N4605 --names --lose-disk
 # Needs: cores
 
 import json
+import pathlib
+import shutil
 import socket
 import sys
 import time
 
 import net
+from testbed.script import wait_for
 
 DROPS = 40
 FIRST_LINK, LAST_LINK = 6001, 6002
@@ -95,7 +100,15 @@ def job():
     seen = found, net.tally(verdicts), arrived
     if by_name and not net.CONTROL:
         net.sh("ip link add name elsewhere up type bridge mcast_snooping 0")
+        if "--lose-disk" in sys.argv:
+            cluster.kill("tagger")
+            (bindings,) = pathlib.Path("data").glob("**/tagger/bindings")
+            shutil.rmtree(bindings.parent)
         boot("vm0", 77, "elsewhere")
+        if "--lose-disk" in sys.argv:
+            cluster.start("tagger")
+            wait_for(lambda: cluster.metric("tagger", "tap_kernel_chains"), 20, "the tagger's chain")
+            time.sleep(4)  # For 3 s after a log begins, extra packets prove nothing.
         time.sleep(1)
         net.Job("vm0", speak).result()
         leaks = "192.0.2.177" in json.dumps(cluster.verdicts())
