@@ -59,7 +59,7 @@ void Judge::decide(Nanos read, Nanos now) {
   for (; !undecided_.empty(); undecided_.pop_front()) {
     const Block& block = undecided_.front();
     const Nanos deadline = block.closed.last + timing::kCarryLimit;
-    const bool confirmed = block.carry->confirms(block.flow, deadline);
+    const bool confirmed = block.carry->confirmed_at(block.flow) <= deadline;
     if (!confirmed && read <= deadline && block.carry->may_confirm(block.flow)) return;
     if (block.closed.last <= count_until_) count(block, confirmed, now);
   }

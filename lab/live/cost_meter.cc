@@ -85,6 +85,15 @@ void CostMeter::sample_machine() {
   costs_.machine_cpu_seconds += rise(0, "machine", machine_cpu_seconds());
   costs_.lab_cpu_seconds += rise(0, "lab", cpu_seconds_of(0).value_or(0));
   costs_.station_cpu_seconds += rise(0, "stations", station_cpu_());
+  for (const auto& [name, value] : machine_accounts())
+    costs_.accounts["machine"][name] += rise(0, name, value);
+}
+
+// A thread that has ended takes its own with it.
+void CostMeter::sample_accounts(const node::NodeSettings& node, pid_t pid) {
+  if (pid == 0) return;
+  for (const auto& [name, value] : process_accounts(pid))
+    costs_.accounts[kind_of(node)][name] += std::max(0.0, rise(pid, name, value));
 }
 
 void CostMeter::sample_cpu(const node::NodeSettings& node, pid_t pid) {
@@ -119,6 +128,10 @@ void CostMeter::sample_counters(const node::NodeSettings& node, pid_t pid) {
       costs_.wire_bytes[label(name, "scope")] += rise(pid, node.name + name, value);
     if (name.starts_with("chainwitness_tap_feed_bytes_total"))
       costs_.feed_bytes += rise(pid, node.name + name, value);
+    if (name.starts_with("chainwitness_verdict_delay_seconds_bucket"))
+      costs_.delays[label(name, "phase")][label(name, "le")] += rise(pid, name, value);
+    if (name.starts_with("chainwitness_verdict_delay_seconds_sum"))
+      costs_.delays[label(name, "phase")]["sum"] += rise(pid, name, value);
     if (name == "chainwitness_tap_delayed_total") costs_.held_packets += rise(pid, node.name + name, value);
     if (name == R"(chainwitness_replica_leading{group="0"})") use_of(node).role = "controller";
   }

@@ -28,6 +28,7 @@ class CostMeter {
   void sample_cpu(const node::NodeSettings& node, pid_t pid);
   void sample_programs(const node::NodeSettings& node, pid_t pid);  // Those that it has in the kernel.
   void sample_counters(const node::NodeSettings& node, pid_t pid);
+  void sample_accounts(const node::NodeSettings& node, pid_t pid);
   void sample_files(const node::NodeSettings& node, pid_t pid);
   void begin();
   Costs end() const;

@@ -40,6 +40,7 @@ Figures coverage_figures(const Tally& tally, double seconds) {
           {"verdicts_per_s", std::llround(ratio(verdicts, seconds))},
           {"verdicts_within_2s", share(verdicts - tally.late_verdicts, verdicts)},
           {"verdict_delay_p50_ms", millis(tally.verdict_delay.quantile(0.5))},
+          {"verdict_delay_p90_ms", millis(tally.verdict_delay.quantile(0.9))},
           {"verdict_delay_p99_ms", millis(tally.verdict_delay.quantile(0.99))},
           {"verdict_delay_50pps_p99_ms", millis(tally.fast_verdict_delay.quantile(0.99))},
           {"verdict_delay_max_ms", millis(tally.verdict_delay.quantile(1))},
@@ -105,6 +106,16 @@ Figures cost_figures(const Costs& costs, const Tally& tally, double seconds) {
           {"bytes_per_packet_by_sender", by_sender}};
 }
 
+Figures time_figures(const Costs& costs, double seconds) {
+  Figures figures;
+  for (const auto& [phase, delays] : costs.delays) figures["phase_ms"][phase] = delay_figures(delays);
+  for (const auto& [whose, accounts] : costs.accounts) {
+    for (const auto& [name, value] : accounts)
+      figures["each_second"][whose][name] = rounded(ratio(value, seconds), 3);
+  }
+  return figures.is_null() ? Figures::object() : figures;
+}
+
 Figures lab_figures(const Summary& summary) {
   const auto cores = [&](double used) {
     return rounded(ratio(used * summary.hosts, summary.host_seconds), 3);
@@ -148,6 +159,7 @@ Figures figures_of(const Summary& summary) {
   figures.update(tampering_figures(all));
   if (!summary.costs.cpu_seconds.empty())
     figures.update(cost_figures(summary.costs, sum(all, summary.severed), seconds));
+  figures.update(time_figures(summary.costs, seconds));
   figures.update(lab_figures(summary));
   if (summary.spread.offered > 0) {
     figures["one_machine_chains"] = coverage_figures(summary.local, seconds);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "lab/check/tally.h"
+#include "lab/live/time_spent.h"
 
 namespace cw::lab {
 
@@ -13,6 +14,8 @@ struct Costs {
   std::map<std::string, double> most_cpu_seconds;  // Of one node, by role.
   Counts most_files;                               // Open at once in one node, connections included.
   double held_packets = 0;                         // By taggers.
+  std::map<std::string, Totals> accounts;          // By role, and those of the "machine".
+  std::map<std::string, Totals> delays;            // The verifiers' histograms, by phase.
 
   // No figure for the product includes these. Each holds the one before.
   double station_cpu_seconds =
@@ -46,8 +49,8 @@ struct Summary {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Costs, cpu_seconds, sent_bytes, wire_bytes, feed_bytes, most_cpu_seconds,
-                                   most_files, held_packets, station_cpu_seconds, lab_cpu_seconds,
-                                   machine_cpu_seconds)
+                                   most_files, held_packets, accounts, delays, station_cpu_seconds,
+                                   lab_cpu_seconds, machine_cpu_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, hosts, host_seconds, local, spread, severed, flooding, shed,
                                    lateness, link_packets, link_messages, costs)
 

@@ -106,6 +106,7 @@ Costs Testbed::measure(MeasuredTime time, Experiment* experiment) {
     meter.sample_machine();
     sample(&CostMeter::sample_cpu);
     sample(&CostMeter::sample_programs);
+    sample(&CostMeter::sample_accounts);
     sample(&CostMeter::sample_counters);
   };
   sleep_until(time.from);

@@ -28,6 +28,18 @@ void Metrics::gauge(const std::string& name, const std::string& help, double val
   add(name, help, prometheus::MetricType::Gauge, std::move(labels)).gauge.value = value;
 }
 
+void Metrics::histogram(const std::string& name, const std::string& help, const DelayCounts& delays,
+                        Labels labels) {
+  auto& histogram = add(name, help, prometheus::MetricType::Histogram, std::move(labels)).histogram;
+  histogram.sample_sum = delays.seconds;
+  for (size_t bucket = 0; bucket < delays.counts.size(); ++bucket) {
+    histogram.sample_count += delays.counts[bucket];
+    const bool is_last = bucket == DelayCounts::kBoundsMs.size();
+    histogram.bucket.push_back({histogram.sample_count, is_last ? std::numeric_limits<double>::infinity()
+                                                                : DelayCounts::kBoundsMs[bucket] / 1e3});
+  }
+}
+
 void Metrics::add_process(Nanos started) {
   gauge("process_start_time_seconds", "When it started, since 1970.", static_cast<double>(started) / kSecond);
   counter("process_cpu_seconds_total", "User and kernel CPU time.",

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "base/time.h"
+#include "base/delay_counts.h"
 
 namespace cw::io {
 
@@ -16,6 +16,7 @@ class Metrics {
 
   void counter(const std::string& name, const std::string& help, double value, Labels labels = {});
   void gauge(const std::string& name, const std::string& help, double value, Labels labels = {});
+  void histogram(const std::string& name, const std::string& help, const DelayCounts& delays, Labels labels);
 
   // CPU time, memory and descriptors, under their standard names. `started` is on the wall clock.
   void add_process(Nanos started);

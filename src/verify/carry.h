@@ -27,8 +27,8 @@ class Carry {
  public:
   virtual ~Carry() = default;
 
-  // Whether packets that reached the tagger by this time confirmed the MAC of the flow's block.
-  virtual bool confirms(uint64_t flow, Nanos by) const = 0;
+  // When the last packet that it took to confirm the MAC of the flow's block reached the tagger, or kForever.
+  virtual Nanos confirmed_at(uint64_t flow) const = 0;
 
   // Whether later packets still could.
   virtual bool may_confirm(uint64_t flow) const = 0;

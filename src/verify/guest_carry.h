@@ -14,9 +14,9 @@ class GuestCarry : public Carry {
     desk_.offer(seat, share);
   }
 
-  bool confirms(uint64_t /*flow*/, Nanos by) const override {
+  Nanos confirmed_at(uint64_t /*flow*/) const override {
     const FoldBoard::Result result = desk_.result(seat_);
-    return result.share == share_ && result.confirmed_at <= by;
+    return result.share == share_ ? result.confirmed_at : kForever;
   }
 
   bool may_confirm(uint64_t /*flow*/) const override { return is_open(); }

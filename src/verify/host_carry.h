@@ -24,7 +24,9 @@ class HostCarry : public SpellCarry {
   std::optional<tap::Question> take_question() override;
   void answer(const tap::Evidence& evidence) override;
 
-  bool confirms(uint64_t flow, Nanos by) const override { return is_own() && SpellCarry::confirms(flow, by); }
+  Nanos confirmed_at(uint64_t flow) const override {
+    return is_own() ? SpellCarry::confirmed_at(flow) : kForever;
+  }
   bool may_confirm(uint64_t flow) const override { return is_own() && SpellCarry::may_confirm(flow); }
   void end() override {}  // Its guests may still need it.
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/delay_counts.h"
 #include "verify/attribution.h"
 
 namespace cw::verify {
@@ -58,6 +59,7 @@ class Judge {
   Nanos oldest_undecided() const;
 
   std::vector<Explanation> take_explanations() { return std::exchange(explanations_, {}); }
+  DelayCounts take_carry_delays() { return std::exchange(carry_delays_, {}); }
 
   std::optional<Nanos> mark_wall_offset;  // As in ChainVerifier.
 
@@ -99,6 +101,7 @@ class Judge {
   bool has_news_ = false;
   uint64_t verdicts_given_ = 0;
   std::vector<Explanation> explanations_;
+  DelayCounts carry_delays_;
   std::vector<recover::LinkTalk> link_talk_;
 };
 

@@ -35,9 +35,9 @@ class LegacyLanes::Tries : public Carry {
   }
   void add_own(uint64_t flow, std::shared_ptr<Try> own) { own_[flow] = std::move(own); }
 
-  bool confirms(uint64_t flow, Nanos by) const override {
+  Nanos confirmed_at(uint64_t flow) const override {
     const auto own = own_.find(flow);
-    return shared_->matched_at <= by || (own != own_.end() && own->second->matched_at <= by);
+    return std::min(shared_->matched_at, own != own_.end() ? own->second->matched_at : kForever);
   }
 
   // An own lane can begin until the next round ends, which is what ends the shared try.

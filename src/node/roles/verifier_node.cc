@@ -19,7 +19,7 @@ VerifierNode::VerifierNode(GatedRuntime& runtime, Membership membership, verify:
       groups_(runtime),
       sink_(runtime, groups_,
             [this](ChainId id) { return agent_.directory().find_chain(id)->chain().tenant(); }),
-      verifier_(runtime, loss_watch_, std::move(threads)),
+      verifier_(runtime, timed_sink_, std::move(threads)),
       agent_(runtime, std::move(membership.self), {std::move(membership.control)},
              hooks(std::move(membership.save))),
       gate_(runtime, agent_.directory()) {
@@ -107,6 +107,13 @@ void VerifierNode::report(io::Metrics& metrics) {
                 stats.chains_shed);
   metrics.gauge("chainwitness_chains_coarse",
                 "Chains whose packets it only counts, for want of time or memory.", stats.chains_coarse);
+  for (const auto& [phase, delays] : {std::pair{"carried", &stats.carry_delays},
+                                      {"judged", &timed_sink_.judged()},
+                                      {"saved", &timed_sink_.saved()}}) {
+    metrics.histogram("chainwitness_verdict_delay_seconds",
+                      "From a block's last packet to the end of each phase of its verdict.", *delays,
+                      {{"phase", phase}});
+  }
 
   const ledger::Sink::Stats saving = sink_.stats();
   metrics.counter("chainwitness_verdicts_saved_total", "Verdicts that the ledger has acknowledged.",

@@ -5,6 +5,7 @@
 #include "ledger/sink.h"
 #include "node/roles/service.h"
 #include "verify/service.h"
+#include "verify/timed_sink.h"
 
 namespace cw::node {
 
@@ -26,6 +27,7 @@ class VerifierNode final : public Service {
   raft::GroupClient groups_;
   ledger::Sink sink_;
   ledger::LossWatch loss_watch_{sink_};
+  verify::TimedSink timed_sink_{runtime_, loss_watch_};
   verify::VerifierService verifier_;
   std::set<ChainId> changed_;  // Those of which group 0 may keep earlier settings.
   control::Agent agent_;
