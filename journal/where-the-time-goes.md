@@ -4,3 +4,68 @@
 
 1. Can these machines carry the fleet's mix with a quarter of the chains crossing them, or do the tunnels between them take the cores? Nine machines, each loaded as in the full run, answer that.
 2. At full size, how long does each phase of a verdict take, on which machines is it slowest, and what are those doing meanwhile?
+
+Nine machines said no to the first. With a quarter of the chains crossing, each machine's tunnel took 54 to 77% of its one thread, and paths took 57 ms. So the full run has 1,200 such chains, or 3%.
+One of the nine twice failed to start its 50 servers in 45 s. The second trial also failed on four more, whose tunnel devices from the first were still there.
+
+## The run
+
+It is one run at full size, with no fault, before any of this round's speed work: 6,017 servers, 40,000 chains and 24.8 million packets/s, on 256 virtual EPYC machines of 8 cores. The programs were b1382851's, with the histogram of delays added. It took 374 core-hours.
+
+    fleet init --count 256 --attach kernel --zones 3 --control-hosts 21 --ledgers 63 --gateways 30 --servers 50 --max-delay 20ms \
+        --big-hosts 117 --big-servers 1 --big-share 440 --big-max-delay 3ms --chains 40000 --rate 25200000 --max-chain-rate 60000 \
+        --tick 1ms --source-tick 1ms --spread 1200 --spread-max-delay 20ms --seconds 50 --lead-in 20s
+    tools/where_time_goes.py build/chainwitness-lab summary-*.json
+
+The job is a stream, so a request is one verdict. Its phases are timed from its block's last packet. A machine has *finished* a phase when that share of its verdicts has.
+
+| | Measured | The limit, and how it is counted |
+|---|---|---|
+| **The job** | | |
+| Timely coverage | **77.1%** | 99%, the brief's. The last full run had 85.8%; the cloud took 10.5% of this one's time. |
+| A verdict is readable: median; slowest 1%; the last | 1.06 s; 3.4 s; 19 s | About 0.06 s: 18 packets of a server with 370 a second carry a MAC, then four round trips of 2 ms and an fsync. The promise is 2 s, and the rest is spent on purpose, to wake less. |
+| ChainWitness's cores | **660**: programs 196, taps 290, verifiers 139, ledgers and gateways 35 | About 160, so 4.1 times the limit. 62 for 8 points at 305 ns and 70 ns to verify; 90 for 100 wake-ups a server at 150 µs; 5 for 210,000 verdicts/s on five replicas at 5 µs. All are estimates, and all but the last are a study's, not our runs. |
+| **Phases,** in ms | **All verdicts: median; p90; p99** | **A machine's median, and its p99: half of the 235 machines; 90%; the last** |
+| The MAC has been carried (of those confirmed) | 432; 1,104; 1,572 | 497; 809; 1,303, and 1,596; 1,694; 1,736 |
+| The logs are pulled and judged | 974; 1,969; 3,475 | 950; 1,844; 2,835, and 2,586; 4,758; over 10,000 |
+| A majority has saved it | 1,014; 2,040; 3,837 | 997; 1,884; 2,953, and 2,739; 4,868; over 10,000 |
+| The tenant has read it | 1,057; 2,056; 3,408 | 1,032; 1,925; 3,080, and 2,245; 4,424; 13,894 |
+| **What machines did,** ranked by their p99 | **The first 90% (212)** | **The last 10% (23); the 21 control machines** |
+| Computing, % of CPU time: user; system; softirq | 20; 19; 13 | 19; 22; 13, and 16; 19; 5 |
+| Of that, in cores: programs; taps; verifiers; the lab | 0.84; 1.20; 0.56; 1.20 | 0.81; 1.58; 0.86; 0.90, and ledgers 1.44, gateways 0.24 |
+| Waiting for the cloud to give the CPU back, % | 8 | **27**, and 15 |
+| Waiting for the next packet or poll (idle), % | 39 | 19, and 39 |
+| Threads of taps and verifiers that wait for a core | 6 | **34** |
+| Their wake-ups a second | 11,000 | 15,300 |
+| On disk: % of CPU time waiting; % of time busy | 0; 1 | 0; 0, and 6; 36, writing 49 MB/s |
+| Sending, MB/s | 2 | 2, and 14. The tunnels took 3 to 9% of CPU time on seven machines that we profiled. |
+| **Why the last were last** | | A slower machine. All 23 lost 11% or more to the cloud. None had more work or a fault, and saving and reading add only about 40 ms each. 17 were machines of 50 quiet servers. |
+
+The first three phases are the verifiers' own histograms, whose coarse buckets overstate a p99 past 2 s. The last is the readers'. The rest is from `/proc`.
+
+**Coverage follows stolen time,** with a correlation of -0.96 among the busy machines and -0.83 among the quiet ones. These are medians.
+
+| Machines | Stolen | Count | Idle | Path's jitter | MAC carried; judged, ms | `timing_noise`; `too_few_carriers` | Timely coverage |
+|---|---|---|---|---|---|---|---|
+| One server, 195,000 packets/s | Under 2% | 13 | 60% | 1.0 ms | 196; 766 | 0; 0% | 100% |
+| | 2 to 5% | 25 | 55% | 1.1 | 315; 799 | 0; 0 | 99.9 |
+| | 5 to 10% | 26 | 51% | 1.6 | 364; 887 | 4; 3 | 92 |
+| | 10 to 20% | 32 | 41% | 3.3 | 726; 1,223 | 16; 10 | 72 |
+| | More | 21 | 26% | 19 | 1,129; 1,896 | 56; 19 | 17 |
+| 50 servers, 370 packets/s each | Under 2% | 23 | 37% | 1.2 | 407; 837 | 4; 0 | 95 |
+| | 2 to 5% | 30 | 33% | 2.1 | 472; 901 | 7; 1 | 92 |
+| | 5 to 10% | 37 | 29% | 8.9 | 553; 1,018 | 16; 2 | 81 |
+| | 10 to 20% | 19 | 23% | 25 | 634; 1,265 | 38; 3 | 56 |
+| | More | 9 | 14% | 23 | 781; 1,873 | 71; 4 | 22 |
+
+No finding was false, no harmed block was clean and no verdict was lost. Of 121,351 deeds, 159 were excused by a tap's gap and the rest were told. The checker's only objections were 66 packets out of order ([N1686](bugs/N1686-stalled-cpu-reorders.md)).
+
+## What it says to do
+
+1. **The tail is the timing channel, and not the verifier or the ledger.** Of the 23% that was not covered, 22 points were `timing_noise` or `too_few_carriers`. A MAC that fails also keeps its verdicts waiting for 1.65 s, which makes them late. A machine that loses a tenth of its time is clean for the other nine tenths, so a reader that sets stalls aside should lose about a tenth of its bits. This work cannot be moved or repeated, since it is the packets' own timing.
+2. **Quiet servers are busy with waking.** One with 370 packets/s takes 0.067 cores, which is 180 µs a packet, and wakes 390 times a second. Those servers carry 9% of the packets for about two thirds of the cores. Their threads also queue for cores while a third of the machine is idle, which we take to be many waking at once. That queue is itself jitter. So give each less to do.
+3. **Their programs cost 56 µs a packet.** The profile shows the tagger's walk over all interfaces (`sweep_device`), of which the lab's 50 servers share many.
+4. **A busy server costs 7 µs a packet,** against 2.5. Programs and taps have four fifths of it.
+5. **The ledgers have room,** but write 1 GB/s for 210,000 verdicts/s. That is 4.9 kB a verdict over all replicas, and their disks are busy a third of the time.
+
+**What made it easier than a real fleet.** 88% of the packets were on 117 servers, in trains, and 3% of the chains crossed machines. **What made it harder:** 50 servers shared 8 cores with the lab, and the lab's own links stand still when the cloud takes their CPU.

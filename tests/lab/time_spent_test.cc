@@ -5,7 +5,10 @@
 
 #include <thread>
 
+#include "lab/forward/inline_runtime.h"
+#include "lab/forward/stand_ins.h"
 #include "net/metrics.h"
+#include "verify/timed_sink.h"
 
 namespace cw::lab {
 namespace {
@@ -29,6 +32,24 @@ TEST(TimeSpent, ADelayOnABoundIsWithinIt) {
   for (const char* line :
        {"{le=\"0.05\"} 1\n", "{le=\"2\"} 2\n", "{le=\"3\"} 3\n", "{le=\"+Inf\"} 4\n", "_sum 64"})
     EXPECT_NE(text.find(line), std::string::npos) << line << text;
+}
+
+TEST(TimeSpent, ABlockIsTimedWhenItIsJudgedAndAgainWhenItIsSaved) {
+  struct SetClock : InlineRuntime {
+    SetClock() : InlineRuntime(1) {}
+    Nanos wall() const override { return time; }
+    Nanos time = 11 * kSecond;
+  } runtime;
+  CountingSink ledger(runtime);
+  verify::TimedSink sink(runtime, ledger);
+  bool saved = false;
+  sink.append({.verdicts = {{.last_time = 10 * kSecond}, {.flow = kStrayFlow}, {.open_ended = true}}},
+              [&](const Status& status) { saved = static_cast<bool>(status); });
+  EXPECT_EQ(sink.judged().seconds, 1);
+  EXPECT_EQ(sink.saved().seconds, 0);
+  runtime.time += 2 * kSecond;
+  while (!saved) runtime.turn();
+  EXPECT_EQ(sink.saved().seconds, 3);
 }
 
 TEST(TimeSpent, EachSleepOfAProcessIsOneMoreRun) {
