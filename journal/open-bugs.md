@@ -15,7 +15,6 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 ## Tampering reads clean, or gets no finding
 
 - [N4150](bugs/N4150-count-misses-some-drops.md): While a chain is only counted, some single deeds get no finding.
-- [N4607](bugs/N4607-brief-filter-on-a-card.md): On a card, frames get past a tap unnoticed behind a filter that is gone before the tap looks.
 
 ## Security
 
@@ -25,7 +24,7 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 ## Other wrong answers
 
 - [N4606](bugs/N4606-port-changes-before-it-is-seen.md): A port whose name or address changes before the tap has seen it reads absent while it lives.
-- [N4663](bugs/N4663-one-machine-bears-itself-out.md): If a chain's only surviving taps share a machine that stands still while the verifier and the ledger's leader both change, what they miss can read `drop`.
+- [N5200](bugs/N5200-one-machine-has-every-clock.md): If one machine has all of a chain's taps and its verifier, what it misses in a standstill can read `drop`.
 
 ## Crashes and hangs
 
@@ -106,6 +105,6 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 - [N1805](bugs/N1805-the-last-promise-check.md): five of the last eight live checks had violations.
 - [N1952](bugs/N1952-live-check-and-keepalives.md): two counts in streams of keepalives do not fit the live check.
 - [N4001](bugs/N4001-ovn-pilot-is-never-clean.md): `make pilot` fails its OVN scenario, whose blocks are intact and never clean.
+- [N5201](bugs/N5201-checker-lacks-the-lone-clock.md): About one simulated seed in 1,000 fails with `finding_missing`, since the checker does not know N3381's limit.
 - [U18](bugs/U18-two-starved-live-runs-each.md): Two starved live runs each had one wrong verdict about a drop that was never traced.
 - [U46](bugs/U46-checkers-keep-excuses-wider-than.md): The checkers keep excuses that are wider than their proofs or the promises.
-- [U48](bugs/U48-ci-passes-tests-skipped-want.md): CI passes with tests skipped for want of root, SCTP, BIG TCP, Linux 6.6 or the shared captures, since only make test-unskipped fails on a skip.

@@ -8,6 +8,7 @@ import subprocess
 import sys
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from operator import itemgetter
 from statistics import mean
 from typing import Any
 
@@ -65,10 +66,10 @@ def print_machines(groups: dict[str, list[Figures]]) -> None:
         return lambda machine: float(machine["cores_by_role"].get(name, 0))
 
     rows: dict[str, Callable[[Figures], float]] = {
-        "Thousands of packets/s": lambda machine: machine["offered_pps"] / 1e3,
-        "Timely coverage, %": lambda machine: 100 * machine["timely_coverage"],
+        "Thousands of packets/s": lambda machine: float(machine["offered_pps"]) / 1e3,
+        "Timely coverage, %": lambda machine: 100 * float(machine["timely_coverage"]),
         **{f"CPU time, %: {state}": percent(account("machine", state)) for state in STATES},
-        "Cores: the lab": lambda machine: machine["lab_own_cores"],
+        "Cores: the lab": lambda machine: float(machine["lab_own_cores"]),
         **{f"Cores: {name}": role(name) for name in ("tap_programs", "taps", "verifier", "ledger", "gateway")},
         **{f"Threads waiting for a core: {name}": account(name, "queued") for name in ("taps", "verifier", "ledger")},
         **{f"Thousands of runs a second: {name}": account(name, "runs", 1e3) for name in ("taps", "verifier")},
@@ -88,7 +89,7 @@ def main() -> None:
     lab, *files = sys.argv[1:]
     with ThreadPoolExecutor() as pool:
         machines = list(pool.map(lambda file: merged(lab, [file]), files))
-    servers = sorted((each for each in machines if each["offered_pps"]), key=lambda each: each["verdict_delay_p99_ms"])
+    servers = sorted((each for each in machines if each["offered_pps"]), key=itemgetter("verdict_delay_p99_ms"))
     print_phases(merged(lab, files), servers)
     most = round(0.9 * len(servers))
     print_machines({"The first 90%": servers[:most], "The last 10%": servers[most:],
