@@ -34,4 +34,4 @@ Linux lists a `u32` filter of the other hook too, if both hooks have one at that
 **What no tap can see.** An XDP program that a BPF link attaches and removes between two samples, 0.12 s apart. Linux sends no news of a link, keeps no revision of XDP, and a card's counter has slack. So all that a tap can read is the same without it.
 Like U6's `bpf_redirect_peer`, it takes privilege in the tap's own namespace. The manual states it.
 
-**Test.** `CardAuditTest.N4607_*` and `AuditTest.N4607_*`. The expected failure hid no frame in 50 tries once the fix was in. No real card was run.
+**Test.** `CardAuditTest.N4607_*` and `AuditTest.N4607_*`. The four that want a doubt on a card failed without the fix. The expected failure hid no frame in 50 tries once the fix was in. No real card was run.
