@@ -6,6 +6,8 @@ All runs were on a busy machine. With these rules, one run of `bench cluster --a
 
 ## Hooks that a held frame would skip
 
+[Asking each frame](asking-each-frame.md) has since replaced this walk.
+
 | Option | Outcome |
 |---|---|
 | Clear the frame's mark | No program can. |
@@ -28,7 +30,7 @@ A walk in parts would bound that. It was not built: it must keep a pointer to a 
 
 ## Floods on Linux 6.1
 
-The first rule looked at the running task's priority, and the second at its cgroup too. Both missed a sender that waits while `ksoftirqd` runs. The weight of the CPU's run queue shows it, in three reads. N1391 has the figures.
+The first rule looked at the running task's priority, and the second at its cgroup too. Both missed a sender that waits while `ksoftirqd` runs. The weight of the CPU's run queue shows it, in three reads. N1391 has the figures. A [prod](prodding-softirqs.md) now covers floods that begin later.
 
 ## Queues out of sight
 

@@ -1,4 +1,4 @@
-# N1391: Before Linux 6.5, a local flood that outranks `ksoftirqd` and begins during a spell can lose packets to the hold.
+# N1391: Before Linux 6.5, a hold is one more rare occasion on which a local flood that outranks `ksoftirqd`, and passes no `tx` point, can overflow its backlog.
 
 Status: open
 Class: LOSS
@@ -68,3 +68,29 @@ It seems that any work in the softirq makes that likelier. So on that kernel the
 
 **Reopened again.** [A second model](../test-reviews-holds-and-last-fixes.md) read this entry when it said `fixed`, under the title "Before Linux 6.5 a hold makes a local flood on a starved CPU lose up to 88% of its packets".
 The rule mends a flood that is already running. What remains is the same loss, from the same cause, and has no test. Its rate with spells of 3 ms was not measured under this rule. Step 5 would support a limit, but the requirements list none.
+
+**Step 3 was wrong.** `ksoftirqd_running` has an exception: while a tasklet is pending, all softirqs run at once. So the tagger now [keeps one pending](../prodding-softirqs.md) from the moment at which anything leaves a queue, or a chain's frame finds `ksoftirqd` waiting, until that thread has run.
+These are floods of 2,500 packets from a real-time sender, begun just after a frame was held, on 6.1.197 under QEMU on a busy machine. One that loses any mostly loses 1,200 to 1,500.
+
+| Floods that lost packets, of 40 | At a veth's `rx` | At its `tx` |
+|---|---|---|
+| No ChainWitness (the same case twice) | 12 | 9 |
+| Before: a tagger that holds nothing | 14 | 5 |
+| Before: spells of 3 ms | 21 | 9 |
+| Now: a tagger that holds nothing | 15 | 0 |
+| Now: spells of 3 ms | 10 | 0 |
+
+At nice -20, none of 20 floods lost any with spells of 3 ms, before or now, at either point.
+
+**What remains** is Linux's own loss in the first row. It needs a flood that passes no program of ours before the backlog, and `ksoftirqd` woken while no tasklet is pending. A hold can still be the occasion in two moments: as its timer interrupts a run of softirqs,
+and between a prod's last lap and the end of that run, or that thread's sleep. Frames that are held then may find the backlog full too. The table cannot tell this from having no holds.
+
+**Proof that some such moment must remain,** by Linux 6.1.197's kernel/softirq.c and net/core/dev.c. It awaits a second model.
+
+1. A clean block needs a delayed frame. Take a quiet CPU, and a next hop behind a veth. Whoever lets the frame go, it is received in a run of `handle_softirqs` that would not be there without the hold.
+2. That run restarts, or is taken up again, for as long as the tagger leaves a tasklet pending. Unless it is to keep the CPU busy for ever, there is a last pass with none, in which its programs have all returned while interrupts are still on.
+3. Let an interrupt come just then that raises any other softirq, and wakes a real-time sender. The pass ends with work pending and `need_resched`, so `ksoftirqd` is awake and waits. With no hold the same interrupt finds no run going on, and its softirq is done as it returns: that thread sleeps on.
+4. The sender floods a veth whose sending end is not a point. `do_softirq` now does nothing, so no tc program runs on that CPU. Only code on that CPU can raise its tasklet, and the sender outranks the tagger's process. All beyond `netdev_max_backlog` is lost, and in the other history nothing is.
+5. The two histories agree in all that the tagger has seen when it holds. So it is safe only if it never holds on such a kernel, and then no block is clean on Debian 12; or if it may change the host's scheduling, which the review above rejected.
+
+**Test.** `CgroupHarmTest.N1391_ARealTimeFloodLosesNothingToASpellsEnd`, in `make test-kernel`, bounds it: nothing is lost at `tx`, nor at `rx` when the release itself wakes `ksoftirqd`. Both failed without the prod. No test can place an interrupt in the moments that are left.

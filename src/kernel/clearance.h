@@ -10,9 +10,9 @@ namespace cw::kernel {
 Clearance examine_hook(const Program& program, const Hooks::Owner& owner, int interface,
                        Point::Direction direction);
 
-// Whether an interface with these attributes can hand what it sends to one in another namespace, which the
-// tagger cannot see.
-bool leads_abroad(Bytes link);
+// True if nftables is found to have no egress chain in this namespace, not even one that awaits its
+// interface.
+bool lacks_egress_chains();
 
 // To follow "no packet of the chain is held, since".
 std::string_view describe(Obstacle obstacle);

@@ -161,11 +161,13 @@ void HoldQueues::remove_left_by(const Hooks::Owner& owner, Nanos lease) {
   remove_group(group);
 }
 
-Result<std::unique_ptr<HoldQueues>> HoldQueues::make(const Program& program, const Hooks::Owner& owner) {
+Result<std::unique_ptr<HoldQueues>> HoldQueues::make(const Program& program, const Hooks::Owner& owner,
+                                                     bool prods) {
   std::unique_ptr<HoldQueues> made(new HoldQueues(program, owner));
   Status status = made->make_hub();
   if (status) status = made->add(Direction::kRx);
   if (status) status = made->add(Direction::kTx);
+  if (status && prods) status = made->make_prod_loop();
   if (!status) return status.error();
   const Result<bool> needs_mirred = made->needs_mirred();
   if (!needs_mirred) return needs_mirred.error();
@@ -190,6 +192,27 @@ Status HoldQueues::make_hub() {
   if (!noted) return noted.error();
   if (const Status attached = attach(hub_, Direction::kTx, "at_hub"); !attached) return attached;
   return serve(hub_, kHubDevice);
+}
+
+// A prod goes from the hub to a macvlan device, whose filter redirects it to an ifb device. That gives it
+// back with a flag for which the filter lets it pass, and so it comes to the hub again.
+Status HoldQueues::make_prod_loop() {
+  const Result<int> entry = make_device("cwhprod", owner_, "macvlan",
+                                        [&](Netlink& request) { request.add_value(IFLA_LINK, hub_); });
+  if (!entry) return entry.error();
+  const Result<int> ifb = make_device("cwhprod", owner_, "ifb", describe_ifb);
+  if (!ifb) return ifb.error();
+  prod_loop_ = {*entry, *ifb};
+  const TcFilter filter{*entry, Direction::kTx, 1, kSortingPriority};
+  filter.add_clsact();  // The filter fails without it.
+  Status status = filter.attach_redirecting(program_.function("is_for_queue"), *ifb);
+  if (status) {
+    status = Netlink(RTM_NEWQDISC, kNew, tcmsg{.tcm_ifindex = *ifb, .tcm_parent = TC_H_ROOT})
+                 .add(TCA_KIND, "noqueue")
+                 .send("give the tagger's ifb device no qdisc");
+  }
+  if (status) status = bring_up(*ifb);
+  return status ? serve(*entry, kProdDevice) : status;
 }
 
 Status HoldQueues::attach(int device, Direction direction, const char* function) const {
@@ -274,6 +297,9 @@ void HoldQueues::attach_last(int interface) {
 
 bool HoldQueues::work() const {
   return is_up(hub_) && std::ranges::all_of(queues_[0], is_up) && std::ranges::all_of(queues_[1], is_up) &&
+         std::ranges::all_of(prod_loop_, is_up) &&
+         (prod_loop_.empty() ||
+          TcFilter{prod_loop_.front(), Direction::kTx, 1, kSortingPriority}.program() != 0) &&
          TcFilter{hub_, Direction::kTx, 1, kSortingPriority}.program() != 0 &&
          TcFilter{queues_[1].front(), Direction::kRx, 1, kSortingPriority}.program() != 0 &&
          TcFilter{hub_, Direction::kTx, 0, kQueuesPriority}.handles_at_priority().size() == queues_[0].size();

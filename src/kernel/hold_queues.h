@@ -17,7 +17,9 @@ class HoldQueues {
   static void remove_left_by(const Hooks::Owner& owner, Nanos lease);
 
   // `program` is programs/gate.bpf.cc. There is a hub at first, and one queue for each direction.
-  static Result<std::unique_ptr<HoldQueues>> make(const Program& program, const Hooks::Owner& owner);
+  // `prods` adds the devices that programs/softirqs.h needs.
+  static Result<std::unique_ptr<HoldQueues>> make(const Program& program, const Hooks::Owner& owner,
+                                                  bool prods);
   ~HoldQueues();  // What they still hold is lost.
 
   Status add(Point::Direction direction);  // There may be kMaxQueues for each.
@@ -37,6 +39,7 @@ class HoldQueues {
   HoldQueues(Program program, Hooks::Owner owner) : program_(std::move(program)), owner_(std::move(owner)) {}
 
   Status make_hub();
+  Status make_prod_loop();
   Status attach(int device, Point::Direction direction, const char* function) const;
   Status serve(int device, OwnDevice as) const;
   Result<bool> needs_mirred() const;
@@ -45,6 +48,7 @@ class HoldQueues {
   Hooks::Owner owner_;
   int hub_ = 0;
   std::array<std::vector<int>, 2> queues_;
+  std::vector<int> prod_loop_;  // Its first device has the filter.
   bool needs_mirred_ = false;
   std::set<int> attached_;  // The interfaces that it has given a filter.
 };

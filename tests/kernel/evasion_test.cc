@@ -1,5 +1,8 @@
 #include <linux/pkt_cls.h>
 
+#include <future>
+
+#include "kernel/kernel_fields.h"
 #include "tests/kernel/gates_fixture.h"
 
 // No hold takes a frame past a rule of its host's.
@@ -7,18 +10,52 @@ namespace cw::kernel::evasion_test {
 
 class EvasionTest : public GatesTest {
  protected:
-  // The first frames come before the rule, and the others after it but within their spell.
-  void expect_it_to_drop_all_later_frames(const std::function<void()>& add_rule) {
+  // The first frames come before the rule, and the others after it but within their spell. They keep coming
+  // while it is added, so that whatever the tagger remembers is fresh. Adding it may return well after it is
+  // in force, which `has_hit_probe` then shows.
+  void expect_it_to_drop_all_later_frames(
+      const std::function<void()>& add_rule,
+      const std::function<bool()>& has_hit_probe = [] { return false; }) {
     start({{1, kLong}});
     is_harmed = true;
+    wait_until([&] {
+      send();
+      watcher->gates()->take_news();
+      return stats().held > 0;
+    });
+    expect_all_in_order();
     send_until_one_waits();
+    const std::future<void> adding = std::async(std::launch::async, add_rule);
+    while (adding.wait_for(std::chrono::milliseconds(2)) != std::future_status::ready && !has_hit_probe())
+      send();
     const uint32_t earlier = sent;
-    add_rule();
     send_slowly(20);
     watcher.reset();
     receive();
     EXPECT_EQ(read_at.lower_bound(earlier), read_at.end());
   }
+
+  // More interfaces than a frame asks.
+  static void add_crowd(const std::string& settings = "") {
+    OwnNetwork::run(fmt::format(
+        "i=0; while [ $((i += 1)) -le {} ]; do echo link add name x$i {} type veth; done | ip -batch -",
+        kMostAsked, settings));
+  }
+
+  // It is of no chain, and so is not held. False if the interface refuses it.
+  bool send_probe(const char* interface) const {
+    const sockaddr_ll to{AF_PACKET, htons(ETH_P_802_EX1), index_of(interface), 0, 0, ETH_ALEN, {2}};
+    const Packet probe(kDatagramSize);
+    return sendto(raw.get(), probe.data(), probe.size(), 0, reinterpret_cast<const sockaddr*>(&to),
+                  sizeof to) > 0;
+  }
+
+  static void add_egress_chain() {
+    OwnNetwork::run(
+        "nft 'table netdev t { chain c { type filter hook egress device c priority 0; drop; }; }'");
+  }
+
+  io::Descriptor raw{::socket(AF_PACKET, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
 };
 
 class ReceivedEvasionTest : public EvasionTest {};
@@ -26,7 +63,7 @@ INSTANTIATE_TEST_SUITE_P(Points, ReceivedEvasionTest, testing::Values("b:rx"));
 
 TEST_P(ReceivedEvasionTest, P11_NoFramePassesTheNextInterfacesEgressChain) {
   add_bridge_and_cable();
-  OwnNetwork::run("nft 'table netdev t { chain c { type filter hook egress device c priority 0; drop; }; }'");
+  add_egress_chain();
   start({{1, kShut}});
   send_slowly(100);
   watcher.reset();
@@ -36,11 +73,33 @@ TEST_P(ReceivedEvasionTest, P11_NoFramePassesTheNextInterfacesEgressChain) {
 
 TEST_P(ReceivedEvasionTest, K83_NorOneThatIsAddedDuringItsSpell) {
   add_bridge_and_cable();
-  expect_it_to_drop_all_later_frames([] {
-    OwnNetwork::run(
-        "nft 'table netdev t { chain c { type filter hook egress device c priority 0; drop; }; }'");
-    std::this_thread::sleep_for(std::chrono::milliseconds(10));  // For the next look at the interfaces.
+  expect_it_to_drop_all_later_frames(add_egress_chain, [&] { return !send_probe("c"); });
+}
+
+TEST_P(ReceivedEvasionTest, K83_NorAmongManyInterfacesWhichStopNoHold) {
+  const Result<KernelFields> fields = find_kernel_fields();
+  ASSERT_TRUE(fields);
+  if (fields->network_hooks == 0 && fields->network_ruleset == 0)
+    GTEST_SKIP() << "this kernel counts no hooks";
+  add_crowd();
+  add_bridge_and_cable();
+  OwnNetwork::run("nft 'table netdev t { chain other { type filter hook ingress device c priority 0; }; }'");
+  expect_it_to_drop_all_later_frames(add_egress_chain, [&] { return !send_probe("c"); });
+}
+
+// The process has listed the chains by then.
+TEST_P(ReceivedEvasionTest, K83_HoldsStopOnlyWhileThereIsAnEgressChain) {
+  add_bridge_and_cable();
+  add_egress_chain();
+  OwnNetwork::run("nft flush chain netdev t c");
+  start({{1, kShut}});
+  expect_unheld("egress");
+  OwnNetwork::run("nft flush ruleset");
+  wait_until([&] {
+    send();
+    return stats().held > 0;
   });
+  expect_all_in_order();
 }
 
 TEST_P(ReceivedEvasionTest, K83_NorAnIngressChainThatIsAddedDuringItsSpell) {
@@ -81,18 +140,86 @@ TEST_P(FirewalledTest, AnOrdinaryFirewallStopsNoHoldAndMissesNoFrame) {
   EXPECT_THAT(read_at, IsEmpty());
 }
 
-class UpperEvasionTest : public GatesTest {};
+class UpperEvasionTest : public EvasionTest {
+ protected:
+  void SetUp() override {
+    EvasionTest::SetUp();
+    if (!IsSkipped() && !has_tcx()) GTEST_SKIP() << "it needs Linux 6.6";
+  }
+
+  void add_upper(const std::string& settings) {
+    OwnNetwork::run("ip link add name upper up " + settings +
+                    " && ip address add 192.0.2.7/24 dev upper && "
+                    "ip neighbour add 192.0.2.9 lladdr 02:00:00:00:00:09 dev upper");
+    send_to("192.0.2.9:4789", "upper");
+  }
+
+  io::Descriptor xdp{-1};
+};
 INSTANTIATE_TEST_SUITE_P(Points, UpperEvasionTest, testing::Values("upper:tx"));
 
-// Any namespace may have a sibling of it, with a generic XDP program.
-TEST_P(UpperEvasionTest, K83_NothingSentIsHeldAtAMacvlanThatBridges) {
-  if (!has_tcx()) GTEST_SKIP() << "it needs Linux 6.6";
-  OwnNetwork::run(
-      "ip link add name upper link a up type macvlan mode bridge && ip address add 192.0.2.7/24 dev upper && "
-      "ip neighbour add 192.0.2.9 lladdr 02:00:00:00:00:09 dev upper");
-  send_to("192.0.2.9:4789", "upper");
+TEST_P(UpperEvasionTest, K83_NoFramePassesAnXdpProgramThatIsAddedDuringItsSpell) {
+  add_crowd();
+  OwnNetwork::run("ip link add name bridge up type bridge && ip link set dev a master bridge");
+  add_upper("link bridge type macvlan");
+  const io::Descriptor has_run(bpf_map_create(BPF_MAP_TYPE_ARRAY, "has_run", 4, 4, 1, nullptr));
+  const std::vector<bpf_insn> note{{BPF_LD | BPF_DW, 1, BPF_PSEUDO_MAP_VALUE, 0, has_run.get()},
+                                   {},
+                                   {BPF_ST | BPF_MEM | BPF_W, 1, 0, 0, 1}};
+  expect_it_to_drop_all_later_frames(
+      [&] { xdp = add_xdp("b", XDP_DROP, note); },
+      [&] {
+        const int key = 0;
+        int value = 0;
+        return send_probe("a") && bpf_map_lookup_elem(has_run.get(), &key, &value) == 0 && value != 0;
+      });
+}
+
+// The process is told nothing.
+TEST_P(UpperEvasionTest, K83_NothingIsHeldOnceAMacvlansSiblingInAnotherNamespaceHasOne) {
+  add_upper("link a type macvlan mode bridge");
   start({{1, kShut}});
-  expect_unheld("another network namespace");
+  wait_until([&] {
+    send();
+    return stats().held > 0;
+  });
+  expect_all_in_order();
+
+  io::Descriptor abroad(-1);
+  std::thread([&] {
+    ASSERT_EQ(unshare(CLONE_NEWNET), 0);
+    abroad = io::Descriptor(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC));
+  }).join();
+  OwnNetwork::run(fmt::format("ip link add name sibling link a netns /proc/{}/fd/{} type macvlan mode bridge",
+                              getpid(), abroad.get()));
+  std::thread([&] {
+    ASSERT_EQ(setns(abroad.get(), CLONE_NEWNET), 0);
+    xdp = add_xdp("sibling", XDP_DROP);
+  }).join();
+  ASSERT_GE(xdp.get(), 0);
+  const uint64_t held = stats().held;
+  send_slowly(100);
+  EXPECT_EQ(stats().held, held);
+  wait_until([&] {
+    send();
+    watcher->gates()->take_news();
+    return stats().obstacle.find("XDP") != std::string::npos;
+  });
+  expect_all_in_order();
+}
+
+TEST_P(UpperEvasionTest, K83_NothingIsHeldAboveATunnel) {
+  add_upper("type vxlan id 9 remote 192.0.2.9 dstport 4790 dev a");
+  start({{1, kShut}});
+  expect_unheld("tunnel");
+}
+
+TEST_P(UpperEvasionTest, K83_NorAboveTooManyInterfacesToAsk) {
+  add_upper("type bridge");
+  OwnNetwork::run("ip link set dev a master upper");
+  add_crowd("master upper");
+  start({{1, kShut}});
+  expect_unheld("too many interfaces");
   expect_all_in_order();
 }
 

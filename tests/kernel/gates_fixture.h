@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <linux/filter.h>
 #include <linux/if_ether.h>
+#include <linux/if_link.h>
 #include <linux/if_packet.h>
 #include <net/if.h>
 #include <netinet/udp.h>
@@ -46,6 +47,17 @@ inline bool starves_softirqs() {
   utsname system{};
   uname(&system);
   return strverscmp(system.release, "6.5") < 0;
+}
+
+// In generic mode, for as long as the result is kept.
+inline io::Descriptor add_xdp(const char* interface, int verdict, std::vector<bpf_insn> steps = {}) {
+  steps.insert(steps.end(),
+               {{BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, verdict}, {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}});
+  static bpf_prog_load_opts loading{.sz = sizeof loading, .prog_flags = BPF_F_XDP_HAS_FRAGS};
+  static const bpf_link_create_opts kLinking{.sz = sizeof kLinking, .flags = XDP_FLAGS_SKB_MODE};
+  const io::Descriptor program(
+      bpf_prog_load(BPF_PROG_TYPE_XDP, "other", "", steps.data(), steps.size(), &loading));
+  return io::Descriptor(bpf_link_create(program.get(), if_nametoindex(interface), BPF_XDP, &kLinking));
 }
 
 // The frames that an interface receives.

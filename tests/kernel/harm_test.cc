@@ -244,6 +244,47 @@ TEST_P(CgroupHarmTest, N1391_OnlyAHeavyCgroupStopsTheHolds) {
   expect_all_in_order();
 }
 
+// The flood never lets ksoftirqd run. At tx it begins during the spell. At rx the held frame wakes its
+// sender, so that the rest of that release is left to ksoftirqd.
+TEST_P(CgroupHarmTest, N1391_ARealTimeFloodLosesNothingToASpellsEnd) {
+  start({{1, kLong}});
+  for (int spell = 0; spell < 3; ++spell) {
+    watcher->gates()->set_schedule(1, kLong);
+    send_until_one_waits();
+    std::thread([&] {
+      const sched_param first{1};
+      ASSERT_EQ(sched_setscheduler(0, SCHED_FIFO, &first), 0);
+      if (point().direction == Point::Direction::kRx)
+        io::wait_readable(std::array{socket->fd()}, io::monotonic_now() + kSecond);
+      for (int i = 0; i < 2000; ++i) send();
+    }).join();
+    ASSERT_NO_FATAL_FAILURE(expect_all_in_order());
+  }
+}
+
+TEST_P(CgroupHarmTest, N1391_AProdEndsOnceKsoftirqdHasRun) {
+  start({{1, kShut}});
+  send_slowly(100);
+  expect_all_in_order();
+  const auto laps = [] {
+    std::ifstream counts("/proc/self/net/dev");
+    std::string line;
+    while (std::getline(counts, line) && !line.starts_with("cwhprod1")) {
+    }
+    return line;
+  };
+  const std::string before = laps();
+  wait_until([&] {
+    send();
+    return laps() != before;
+  });
+  wait_until([&] {
+    const std::string last = laps();
+    std::this_thread::sleep_for(std::chrono::milliseconds(500));
+    return laps() == last;
+  });
+}
+
 class RxHarmTest : public HarmTest {
  protected:
   // It takes the datagrams whose numbers are odd.

@@ -42,6 +42,12 @@ CW_INLINE Value read(__u64 address) {
   return value;
 }
 
+// A member of one of the kernel's structures. 0 if either is lacking.
+template <typename Value = __u64>
+CW_INLINE Value field(__u64 structure, __u32 offset) {
+  return structure != 0 && offset != 0 ? read<Value>(structure + offset) : 0;
+}
+
 // False if the frame ends before that.
 template <typename Value>
 CW_INLINE bool load(__sk_buff* frame, __u32 at, Value& value) {
