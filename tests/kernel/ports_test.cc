@@ -3,6 +3,7 @@
 #include <linux/if_tun.h>
 #include <sys/ioctl.h>
 
+#include "kernel/netlink.h"
 #include "kernel/udev.h"
 #include "os/files.h"
 #include "tests/kernel/watcher_fixture.h"
@@ -52,9 +53,16 @@ class PortsTest : public WatcherTest {
     if (gap == Gap::kLostDisk) return lose_disk(change);
     if (gap == Gap::kRestart) watcher.reset();
     if (gap == Gap::kOverflow) {
-      OwnNetwork::run(
-          "for i in $(seq $(($(cat /proc/sys/net/core/rmem_default || echo 212992) / 1000))); do "
-          "echo link set dev b mtu 1400; echo link set dev b mtu 1500; done | ip -batch -");
+      // Each piece of news takes over 1,000 bytes of the socket's room.
+      const io::Descriptor news = std::move(*listen_to_links());
+      int room = 0;
+      socklen_t size = sizeof room;
+      ASSERT_EQ(getsockopt(news.get(), SOL_SOCKET, SO_RCVBUF, &room, &size), 0);
+      for (int turn = 0; turn <= room / 1000; ++turn) {
+        Netlink request(RTM_NEWLINK, 0, ifinfomsg{.ifi_index = index_of("b")});
+        ASSERT_TRUE(request.add_value(IFLA_MTU, 1400 + turn % 2).send("change the MTU"));
+      }
+      ASSERT_TRUE(read_link_news(news.get()).is_incomplete);
     }
     change();
     if (gap == Gap::kOverflow) return;
@@ -63,7 +71,7 @@ class PortsTest : public WatcherTest {
   }
 
   void forget_all() {
-    OwnNetwork::run("for name in vm own guest; do ip link delete dev $name 2>/dev/null; done; true");
+    OwnNetwork::run("for name in vm own guest; do ip link delete dev $name; done 2>/dev/null; true");
     watcher.reset();
     std::filesystem::remove(file);
     restart();
