@@ -49,3 +49,13 @@ A veth with the port's name and another address is a stranger, or the guest with
 
 After a hole in the news, a point without an interface looks once at every interface, in this namespace and in those that it has ids for. What shows its guest makes it blind, and is never taken.
 N4602 refused this because a tenant could then blind another's chain. It now needs the victim's address, a row whose guest is stopped, and a restart of the tap or lost news. It raises an incident that names the interface.
+
+## Runs
+
+By a developer (a model), on three shared cores of a loaded machine.
+
+- `guests_come_and_go.py --names --lose-disk` showed the stranger to the first tenant on b1382851, and does not now.
+- The new kernel tests passed 20 runs, ten at a time. Those of marks, moves and kept tap devices also pass on Linux 6.1.
+- `bench cloud --seconds 30` had a timely coverage of 0.80 and 0.83, against 0.83 on b1382851, and no wrong verdict in any. It left 3 and 1 deeds untold, against 2. All three runs had late verifiers, so they show only that nothing broke.
+
+Not measured: a fleet's first start with bindings, and the look at every interface on a server with thousands of namespaces. That look runs on the tap's data thread, and its cost grows with the interfaces that tenants make.
