@@ -34,6 +34,8 @@ The first rule looked at the running task's priority, and the second at its cgro
 
 ## Queues out of sight
 
+This was the first rule. [Finding overflows](finding-overflows.md) has the one that replaced it.
+
 Only the verifier sees a loss on another host. It bets on each lost packet that it was held, at the true odds. A loss that is blind to the MAC makes the bet fair, so policy and congestion win 36 bits about once in 2^36 bets.
 The proof is as costly as it is because the answer lasts: every new try of long holds would read `drop` again.
 

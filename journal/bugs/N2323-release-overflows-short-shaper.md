@@ -18,22 +18,30 @@ All read `drop` at the function. Two runs with `carries = "none"` lost nothing. 
 
 **No rule can remove all of it.** A MAC in the timing needs some packet to be delayed more than a later one, since delays are bounded. Those two then leave closer together than they came. Take an even flow behind a policer
 of just its rate, with a bucket of one packet. It loses nothing with no holds, and loses a packet to any MAC. Until then it looks the same from every tap as a free path, on which the brief wants `clean`. And a function that drops that packet
-on purpose gives the same logs, which promise 4 calls a `drop`. So the first loss, and its verdict, are forced. Later losses are not, which is why this stays open.
+on purpose gives the same logs, which promise 4 calls a `drop`. So the first loss, and its verdict, are forced.
 
-**Rule.** The verifier finds out whether lost packets are held ones more often than chance allows, and tells the tagger. That halves the chain's holds for as long as it has its key, and makes none of under 0.2 ms.
-If no MAC then gets through, `status` says why. The drops stay told, and no block is clean without a MAC, so a link gains nothing by dropping held packets on purpose.
+**Rule.** A busy chain's holds begin at 1 ms, and double only for a MAC that needs it. For each hop, the verifier finds out whether spells end in losses more often than chance allows. That halves the chain's holds, and none of under 0.2 ms is made.
+The limit is saved in the ledger, and lasts until the chain's `max_delay` changes. If no MAC then gets through, `status` says why. The drops stay told, and no block is clean without a MAC, so a link gains nothing by dropping held packets on purpose.
+[Finding overflows](../finding-overflows.md) has the options and figures.
 
-| Path | Lost | When |
-|---|---|---|
-| Simulated, 5,000 packets/s, a policer with a bucket of 4 | 295 | In the first 4 s; then clean |
-| The same, a bucket of 1 | 472 | In the first 4 s; then no holds |
-| A bucket of 4, while the firewall blocks a tenth of all packets at random | Not counted | 21 came after the first 10 s |
-| The same, while it blocks half | 109 | Until 34 s; no proof came in 40 s |
-| Real programs, the script's `tbf`, 115,000 packets in 30 s | 124 and 160 | In the first 2.3 s; then clean |
+**The bound.** Take a hop that otherwise loses no packet of a connection that gets through. Let spells have one length *H* and come *M* times a second, with at most *G* from one packet's cell to the next, and *M*(2*H* + 3*G*) ≤ 0.21. A busy chain's usual plan has about 0.15.
 
-In that last case ee3e5331 lost 205, also in its first 2.3 s, since it shortens its holds anyway once MACs are cheap. So the rule ends losses that would go on, and spares few of the first.
+1. At most 24 spells lose packets there before the first proof, and 12 before each later one, however seldom they overflow. One that a change of plan cuts short is not counted.
+2. To those come the spells that are sent while the proof travels: *M* times a pull and a round trip, which is about ten. While no verifier runs, nothing bounds them.
+3. A spell loses at most its own packets and the next.
+4. Each proof halves the longest hold for good, so a chain with 3 ms has at most four in its life.
 
-**Left.** The losses that make the proof read `drop`: at a chain's start, and again after a new key or a restart of its tagger. And where many packets are blocked, a rare overflow hides among them with no useful bound.
-The verifier bets only on a spell's first loss, and does not know there at which hop a packet was lost. A bet for each hop, or only on flows that otherwise get through, should find it.
+*Proof of 1.* Follow the wealth that bets at a ratio of 6 on any loss in or just after a spell. It bets only on cells within *H* + *G* of the start of a spell that lost a packet. Their odds add up to at most *M*(2*H* + 3*G*).
+Each bet divides the wealth by 1 + 5 × its odds, so all of them by at most e^(5 × 0.21) < 3. The spell's own cell multiplies it by 6. So each such spell doubles the wealth, which begins at 2^16, or at 2^28 after a proof, and proves at 2^40.
 
-**Test.** `Overflows.N2323_*`, `OverflowWatchTest` and `SenderTest.N2323_*`, which were not run without the rule. What is left shows in `Overflows.Open_N2323_*` and `tests/finds/plane/release_overflows_short_shaper.py --inside`. [Harmless holds](../harmless-holds.md) has the design.
+**What is left, and proposed as a limit.**
+
+- *The first loss* is forced, as above.
+- *Several more* are. Let a link lose packets at random, and let *q* be the odds of a spell that ends at a given packet. Then *k* losses all end spells with odds of *q*^*k*, and the logs are those of an overflow. A tagger that gives up its holds for good after *k* does so
+  on that honest link with those odds. For odds of 2^-20 and the usual *q* of 1/80, *k* is 4. The watch takes about 6.
+- *Those in flight* are, since a MAC needs its spells within 1.65 s and no tap can see the loss alone. Their number is not the least possible: a slower first MAC spared a third, at a cost in throughput.
+- *A hop that itself drops a share of every connection at random* has no fixed bound, and no rule can give one. As that share nears 1, the logs with and without an overflow become the same. With a tenth the proof took 2 s. With half, and a policer that lost one packet
+  for each 300 that were blocked, none came in 40 s.
+- A tagger that restarts while no verifier runs has no limit until one does.
+
+**Test.** `Overflows.N2323_*`, `LearnedLimit.*`, `OverflowWatchTest.N2323_*` and `SenderTest.N2323_*`. `FindsThemWithinItsBound*` tries the bound. The first losses show in `Overflows.Open_N2323_*`, and at times in `tests/finds/plane/release_overflows_short_shaper.py --inside`.

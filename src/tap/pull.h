@@ -66,6 +66,20 @@ struct TimingReport {
   bool operator==(const TimingReport&) const = default;
 };
 
+// Bytes of a VXLAN datagram. A link that takes this many takes every frame whose cutting could be in doubt:
+// 1,500 bytes with all their headers and tags.
+inline constexpr uint32_t kAnyLength = 1600;
+
+// What the verifier knows of a chain's path, for its taggers. It is sent when it changes, and after each
+// LogStart of theirs.
+struct PathLimits {
+  ChainId chain = 0;
+  timing::Harm harm;
+  uint32_t longest_datagram = 0;  // The least of the chain's News. 0 unless it is known, and of any use.
+
+  bool operator==(const PathLimits&) const = default;
+};
+
 // Has a tap in the kernel only count the chain's packets for the next seconds, or watch them again.
 struct ShedOrder {
   ChainId chain = 0;
@@ -101,6 +115,7 @@ struct Pull {
 
   std::optional<Placing> placing;
   std::vector<ShedOrder> orders;
+  std::vector<PathLimits> limits;
 
   bool operator==(const Pull&) const = default;
 };
@@ -137,6 +152,8 @@ struct News {
   std::optional<Nanos> through;
 
   std::vector<Tally> tallies;
+
+  uint32_t longest_datagram = kAnyLength;  // That an inline tap's links take from it, for this chain.
 
   bool operator==(const News&) const = default;
 };

@@ -17,7 +17,8 @@ enum AnswerFlag : uint8_t {
   kHasWall = 1 << 1,
   kHasWoken = 1 << 2,
   kHasTallies = 1 << 3,
-  kHasMachine = 1 << 4
+  kHasMachine = 1 << 4,
+  kHasLimits = 1 << 5
 };
 
 // News begins with one byte of these.
@@ -97,7 +98,6 @@ void write_report(Writer& out, const TimingReport& timing) {
   out.varint(report.sent_bits);
   out.varint(report.delivered);
   out.varint(report.noise_us);
-  out.varint(report.harmful_hold_us);
 }
 
 TimingReport read_report(Reader& in) {
@@ -112,7 +112,6 @@ TimingReport read_report(Reader& in) {
   report.sent_bits = in.varint();
   report.delivered = in.varint();
   report.noise_us = in.varint();
-  report.harmful_hold_us = in.varint();
   return timing;
 }
 
@@ -295,6 +294,11 @@ std::string encode(const Pull& pull) {
     out.varint(order.chain);
     out.fixed(order.shed ? 1 : 0, 1);
   });
+  write_list(out, pull.limits, [&](const PathLimits& limits) {
+    for (const uint32_t each :
+         {limits.chain, limits.harm.hold_us, limits.harm.max_delay_us, limits.longest_datagram})
+      out.varint(each);
+  });
   write_placing(out, pull.placing);
   ChainId last = 0;
   if (kind == kSomeNews)
@@ -325,6 +329,10 @@ Result<Pull> decode_pull(std::string_view bytes) {
   pull.reports = read_list(in, room, [&] { return read_report(in); });
   pull.orders =
       read_list(in, room, [&] { return ShedOrder{static_cast<ChainId>(in.varint()), in.fixed(1) != 0}; });
+  pull.limits = read_list(in, room, [&] {
+    const auto number = [&] { return static_cast<uint32_t>(in.varint()); };
+    return PathLimits{number(), {number(), number()}, number()};
+  });
   pull.placing = read_placing(in);
   ChainId last = 0;
   if (kind == kSomeNews) pull.only = read_list(in, room, [&] { return last += in.varint(); });
@@ -344,7 +352,9 @@ std::string encode(const PullAnswer& answer) {
   write_time(out, answer.through, answer.now);
   const bool has_tallies =
       std::ranges::any_of(answer.news, [](const News& news) { return !news.tallies.empty(); });
-  out.fixed((has_tallies ? kHasTallies : 0) | (answer.more ? kMore : 0) |
+  const bool has_limits =
+      std::ranges::any_of(answer.news, [](const News& news) { return news.longest_datagram != kAnyLength; });
+  out.fixed((has_tallies ? kHasTallies : 0) | (has_limits ? kHasLimits : 0) | (answer.more ? kMore : 0) |
                 (answer.wall_offset ? kHasWall : 0) | (answer.woke ? kHasWoken : 0) |
                 (answer.machine ? kHasMachine : 0),
             1);
@@ -356,6 +366,7 @@ std::string encode(const PullAnswer& answer) {
   const News* before = &none;
   write_list(out, answer.news, [&](const News& news) {
     write_news(out, codec, news, *std::exchange(before, &news), answer.now);
+    if (has_limits) out.varint(kAnyLength - news.longest_datagram);
     if (has_tallies)
       write_list(out, news.tallies, [&](const Tally& tally) { write_tally(out, tally, answer.now); });
   });
@@ -386,6 +397,8 @@ Result<PullAnswer> decode_pull_answer(std::string_view bytes, size_t room) {
     spend(in, room, 1);
     answer.news.push_back(
         read_news(in, room, codec, answer.news.empty() ? none : answer.news.back(), answer.now));
+    if (flags & kHasLimits)
+      answer.news.back().longest_datagram -= std::min<uint64_t>(in.varint(), kAnyLength);
     if ((flags & kHasTallies) == 0) continue;
     answer.news.back().tallies = read_list(in, room, [&] {
       Tally tally = read_tally(in, answer.now);

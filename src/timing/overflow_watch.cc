@@ -1,63 +1,77 @@
 #include "timing/overflow_watch.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
+#include <limits>
 
 namespace cw::timing {
-namespace {
 
-struct DrawnCell {
-  int64_t start;
-  uint32_t odds;
-};
-
-// What a stake of 1 returns if it is bet, at fair odds, that a packet of the last cell was held.
-double bet_on_hold(const Schedule& schedule, std::span<const DrawnCell> cells) {
-  const Plan& plan = schedule.plan;
-  bool was_held = false;
-  double open = 1;  // The odds that it was not.
-  for (const DrawnCell& cell : cells) {
-    const auto reaches = [&](uint32_t level) { return cell.start + plan.hold(level) > cells.back().start; };
-    int reaching = 0;
-    for (uint32_t level = 1; level <= plan.levels; ++level) reaching += reaches(level) ? 1 : 0;
-    open *= 1 - cell.odds * 0x1p-32 * reaching / plan.levels;
-    was_held |= reaches(schedule.symbol(cell.start, cell.odds));
-  }
-  return was_held ? 1 / (1 - open) : 0;
+OverflowWatch::Wealth OverflowWatch::wealth_of(int bits) {
+  Wealth wealth;
+  for (auto& of_sign : wealth) of_sign.fill(std::exp2(bits));
+  return wealth;
 }
 
-}  // namespace
-
-// No symbol is in two bets, so a spell counts once.
-bool OverflowWatch::read(const Mac& mac, const Arrivals& arrivals, int64_t first, int64_t before,
-                         std::span<const uint32_t> lost) {
-  const Plan& plan = arrivals.plan;
-  const Schedule schedule{.key0 = mac.words[0], .key1 = mac.words[1], .plan = plan};
-  std::vector<DrawnCell> cells;
-  int64_t start = plan.cell_start(first);
-  int64_t free_from = start;
-  uint64_t packets = 0;
-  auto next = lost.begin();
-  for (auto cell = arrivals.cells.begin(); cell != arrivals.cells.end() && next != lost.end(); ++cell) {
-    start += int64_t{cell->step} << plan.cell_shift;
-    const bool is_drawn = start > before;
-    if (is_drawn) cells.push_back({start, plan.odds(start - plan.cell_start(before))});
-    before = std::max(before, start);
-    packets += cell->packets;
-    if (*next >= packets) continue;
-    next = std::lower_bound(next, lost.end(), packets);
-    if (!is_drawn || start < free_from) continue;
-
-    const int64_t longest = plan.hold(plan.levels);
-    const auto reaching = std::ranges::upper_bound(cells, start - longest, {}, &DrawnCell::start);
-    const double returned = bet_on_hold(schedule, {reaching, cells.end()});
-    for (size_t i = 0; i < kStakes.size(); ++i)
-      bits_[i] = std::max(0.0, bits_[i] + std::log2(1 + kStakes[i] * (returned - 1)));
-    free_from = start + longest;
+// No wealth bets twice on one symbol, and the divisor is the mean of what it gets back.
+bool OverflowWatch::bet(const OpenCell& cell, const std::array<Hops, kSigns>& signs) {
+  if (signs[kAny] == 0) return false;
+  const bool had_spell = schedule_.symbol(cell.start, cell.odds) == schedule_.plan.levels;
+  const double odds = cell.odds * 0x1p-32 / schedule_.plan.levels;
+  for (size_t sign = 0; sign < kSigns; ++sign) {
+    for (Hops hops = signs[sign]; hops != 0; hops &= hops - 1) {
+      auto found = wealth_.find(std::countr_zero(hops));
+      if (found == wealth_.end())
+        found = wealth_.emplace(std::countr_zero(hops), wealth_of(kFirstBits)).first;
+      auto& wealth = found->second[sign];
+      for (size_t i = 0; i < kRatios.size(); ++i)
+        wealth[i] = std::max(1.0, wealth[i] * (had_spell ? kRatios[i] : 1) / (1 + odds * (kRatios[i] - 1)));
+      if (std::ranges::max(wealth) < std::exp2(kBitsOfProof)) continue;
+      found->second = wealth_of(kBitsAfterProof);
+      return true;
+    }
   }
-  if (std::ranges::max(bits_) < kBitsOfProof) return false;
-  bits_ = {};
-  return true;
+  return false;
+}
+
+bool OverflowWatch::read(const Mac& mac, const Arrivals& arrivals, int64_t first, int64_t before,
+                         std::span<const Loss> lost) {
+  const Plan& plan = arrivals.plan;
+  const int64_t hold = plan.hold(plan.levels);
+  if (plan != schedule_.plan || mac != Mac{{schedule_.key0, schedule_.key1}}) skip();
+  schedule_ = {.key0 = mac.words[0], .key1 = mac.words[1], .plan = plan};
+  if (hold > harmless_) return false;
+
+  int64_t start = plan.cell_start(first);
+  uint64_t place = 0;
+  auto next = lost.begin();
+  for (const Arrivals::Cell& cell : arrivals.cells) {
+    start += int64_t{cell.step} << plan.cell_shift;
+    Hops of_first = 0;
+    Hops of_last = 0;
+    Hops of_any = 0;
+    for (; next != lost.end() && next->place < place + cell.packets; ++next) {
+      const Hops hop = Hops{1} << next->hop % std::numeric_limits<Hops>::digits;
+      of_any |= hop;
+      if (next->place == place) of_first = hop;
+      if (next->place + 1 == place + cell.packets) of_last = hop;
+    }
+    place += cell.packets;
+
+    auto ended = open_.begin();
+    for (; ended != open_.end() && ended->start + hold <= start; ++ended) {
+      if (!bet(*ended, {last_, of_first, ended->lost | of_first})) continue;
+      harmless_ = hold / 2;
+      skip();
+      return true;
+    }
+    open_.erase(open_.begin(), ended);
+    if (start > before) open_.push_back({start, plan.odds(start - plan.cell_start(before))});
+    before = std::max(before, start);
+    if (of_any != 0) std::ranges::for_each(open_, [&](OpenCell& open) { open.lost |= of_any; });
+    last_ = of_last;
+  }
+  return false;
 }
 
 }  // namespace cw::timing

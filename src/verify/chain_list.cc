@@ -84,6 +84,7 @@ bool ChainList::add(std::vector<Verdict> verdicts, ChainVerifier& verifier, cons
       new_log || mark_.next_block != before.next_block ||
       !std::ranges::equal(mark_.others, before.others, {}, &Mark::next_block, &Mark::next_block);
   mark_.wasted_seconds = moved ? 0 : before.wasted_seconds;
+  mark_.harm = before.harm;
   mark_.age_ms = mark_.log == 0 ? before.age_ms : 0;
   skipping_ &= verdicts.empty();  // The first of them tells of the gap, and has a checkpoint from after it.
   const bool owed = runtime_.now() >= note_due() && !skipping_ && outbox_.empty() && checkpoint_due(progress);
@@ -133,6 +134,12 @@ void ChainList::set_wasted(uint32_t seconds, Nanos decided) {
   if (seconds == mark_.wasted_seconds || !outbox_.empty()) return;
   mark_.wasted_seconds = seconds;
   outbox_.add({{}, mark_, std::nullopt, decided});
+}
+
+void ChainList::note_harm(timing::Harm harm, uint32_t max_delay_us) {
+  if (mark_.harm.max_delay_us != max_delay_us) mark_.harm = {};
+  if (harm.max_delay_us == max_delay_us && (mark_.harm.hold_us == 0 || harm.hold_us < mark_.harm.hold_us))
+    mark_.harm = harm;
 }
 
 void ChainList::save_age(Nanos decided) {

@@ -64,6 +64,9 @@ class ChainList {
   // Takes the time from a mark that differs in nothing else, to be saved with the next verdict.
   void set_last_time(Nanos time) { mark_.last_time = time; }
 
+  // Keeps the shortest harmful hold under this `max_delay`, to be saved with the next verdict.
+  void note_harm(timing::Harm harm, uint32_t max_delay_us);
+
   const Outbox& outbox() const { return outbox_; }
   Nanos claimed_at() const { return claimed_at_; }
 

@@ -296,6 +296,10 @@ std::string encode(const Mark& mark) {
   write(mark);
   out.varint(mark.wasted_seconds);
   if (mark.age_ms != 0) out.varint(mark.age_ms);
+  if (mark.log != 0 && mark.harm.hold_us != 0) {
+    out.varint(mark.harm.hold_us);
+    out.varint(mark.harm.max_delay_us);
+  }
   return bytes;
 }
 
@@ -311,6 +315,8 @@ Result<Mark> decode_mark(std::string_view bytes) {
     read_numbers(in, format, mark);
     if (format > 1) mark.wasted_seconds = in.varint();
     if (format > 1 && mark.log == 0 && !in.done()) mark.age_ms = in.varint();
+    if (format > 1 && mark.log != 0 && !in.done())
+      mark.harm = {static_cast<uint32_t>(in.varint()), static_cast<uint32_t>(in.varint())};
     // Format 1 has when the last block with a verdict ended, and a longer one may have begun before that.
     if (format == 1 && mark.next_block > 0 && mark.last_time > kLongestOpen) mark.last_time -= kLongestOpen;
   });

@@ -7,6 +7,7 @@
 #include "base/verdict.h"
 #include "decide/output.h"
 #include "packet/sighting.h"
+#include "timing/spells.h"
 #include "verify/clock_note.h"
 #include "verify/leftovers.h"
 #include "verify/notes.h"
@@ -30,13 +31,15 @@ struct Mark {
   Nanos last_time = 0;  // Wall clock, in whole milliseconds. No block that has no verdict began before it.
   uint32_t wasted_seconds = 0;  // See CatchUp.
   uint32_t age_ms = 0;          // While `log` is 0: the chain has had owners for at least this long.
+  timing::Harm harm;            // The shortest holds that have lost packets. It is saved only with a `log`.
 
   // It takes the place of one that was lost. Which numbers the pool has used is then unknown, so it takes
   // spare ones until the log ends.
   bool stands_in() const { return next_pool_block >= kSpareBlocks; }
 
-  uint8_t instance = 0;      // The tagger's number.
-  std::vector<Mark> others;  // Of the chain's further taggers. These have no `others`, age or wasted time.
+  uint8_t instance = 0;  // The tagger's number.
+  std::vector<Mark>
+      others;  // Of the chain's further taggers. These have no `others`, age, harm or wasted time.
 
   const Mark* of_tagger(uint8_t number) const;  // This or one of the others, or null.
 

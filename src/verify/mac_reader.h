@@ -12,6 +12,7 @@ namespace cw::verify {
 // What a verifier has to tell a chain's tagger.
 struct Feedback {
   std::vector<timing::Report> reports;  // Oldest first.
+  timing::Harm harm;                    // If it has just been proved.
   bool urgent = false;                  // A MAC may be lost if they wait for the next poll.
 };
 
@@ -73,6 +74,7 @@ class MacReader {
 
   timing::Keys keys_;
   uint32_t mac_bits_;
+  uint32_t max_delay_us_;
   bool may_be_held_;
   LogId log_ = 0;
   Nanos last_ = kLongAgo;  // When the last packet reached the tagger.

@@ -18,6 +18,7 @@ class Maker {
       News news{.key = key(), .runs = list([&] { return run(); })};
       if (coin()) news.start = LogStart{random_(), word(), number(), coin() ? kLongAgo : time()};
       if (coin()) news.through = time();
+      if (coin()) news.longest_datagram = below(kAnyLength);
       return news;
     });
     answer.evidence = list([&] {
@@ -36,9 +37,12 @@ class Maker {
             list(position),
             list([&] { return question(); }),
             list([&] {
-              return TimingReport{word(),
-                                  {number(), coin(), coin(), word(), word(), word(), word(), coin(), word()}};
-            })};
+              return TimingReport{word(), {number(), coin(), coin(), word(), word(), word(), word(), coin()}};
+            }),
+            {},
+            {},
+            {},
+            list([&] { return PathLimits{word(), {word(), word()}, word()}; })};
   }
 
   std::string damaged(std::string bytes) {

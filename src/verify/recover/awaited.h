@@ -11,6 +11,9 @@ namespace cw::recover {
 // No verdict rests on it. It gives the packets their exit times, and shows where the next run's traces begin.
 class Awaited {
  public:
+  // What is found for a packet that the point below never had.
+  static constexpr Trace kLost{.flags = Trace::kMissing, .last_seen = UINT8_MAX};
+
   // So many traces in a row may be of other runs before a search gives up.
   static constexpr uint64_t kReach = 1024;
 

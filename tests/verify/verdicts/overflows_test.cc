@@ -10,15 +10,20 @@ using testing::Pair;
 
 constexpr Nanos kGap = 200 * kMicrosecond;
 
+// The bound of journal/bugs/N2323, less what it allows for the verifier's word to travel.
+constexpr int kSpellsOfProof = 24;
+constexpr int kSpellsOfLaterProof = 12;
+
 class Overflows : public testing::Test {
  protected:
   // It passes twice the chain's rate, in bursts of so many packets.
   bool is_policed(double burst) {
     const Nanos now = chain.tap(0).now();
     tokens = std::min(burst, tokens + 2.0 * static_cast<double>(now - std::exchange(filled_at, now)) / kGap);
-    if (tokens < 1) return ++lost, true;
-    --tokens;
-    return false;
+    if (tokens >= 1) return --tokens, false;
+    ++lost;
+    if (now > std::exchange(lost_at, now) + kGap) ++lossy_spells;
+    return true;
   }
 
   void police(double burst) {
@@ -47,6 +52,8 @@ class Overflows : public testing::Test {
   PlayedChain chain{1, {}, [](pb::Chain& settings) { settings.mutable_functions(0)->set_may_drop(true); }};
   uint32_t serial = 0;
   uint64_t lost = 0;
+  int lossy_spells = 0;
+  Nanos lost_at = kLongAgo;
   double tokens = 0;
   Nanos filled_at = 0;
 };
@@ -56,6 +63,7 @@ TEST_F(Overflows, N2323_HoldsAreShortenedUntilNoneIsLostAndTheChainIsClean) {
   send_for(10 * kSecond);
   const Nanos since = chain.tap(0).steady_wall();
   EXPECT_EQ(send_for(10 * kSecond), 0);
+  EXPECT_LE(lossy_spells, kSpellsOfProof);
   EXPECT_EQ(thwarted(), 0);
   EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop dpi>exit", lost)));
   EXPECT_GT(clean_packets(since), 8 * kSecond / kGap);
@@ -67,27 +75,110 @@ TEST_F(Overflows, N2323_WhereEveryHoldLosesNoneIsMadeAndNothingIsClean) {
   send_for(10 * kSecond);
   const Nanos since = chain.tap(0).steady_wall();
   EXPECT_EQ(send_for(10 * kSecond), 0);
+  EXPECT_LE(lossy_spells, kSpellsOfProof + kSpellsOfLaterProof);
   EXPECT_EQ(thwarted(), 1);
   EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop dpi>exit", lost)));
   EXPECT_EQ(clean_packets(since), 0);
 }
 
-TEST_F(Overflows, Open_N2323_TheyAreSoonFoundAmongBlockedPackets) {
+TEST_F(Overflows, N2323_TheyAreSoonFoundAmongBlockedPackets) {
   Random random(1);
   chain.play = [&](size_t hop, const auto&) {
     return hop == PlayedChain::kFirewall && (random.below(10) == 0 || is_policed(4));
   };
   send_for(10 * kSecond);
-  const uint64_t later = send_for(10 * kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(later, 0), "");
+  EXPECT_EQ(send_for(10 * kSecond), 0);
 }
 
-TEST_F(Overflows, ANewKeyGivesTheHoldsAnotherTry) {
-  police(1);
-  send_for(5 * kSecond);
-  ASSERT_EQ(thwarted(), 1);
-  police(1000);
+TEST_F(Overflows, N2323_AFirewallThatBlocksHalfHidesNoneAtAnotherHop) {
   Random random(1);
+  chain.play = [&](size_t hop, const auto&) {
+    return hop == PlayedChain::kFirewall ? random.chance(0.5)
+                                         : hop == PlayedChain::kLastLink && is_policed(2);
+  };
+  send_for(10 * kSecond);
+  EXPECT_EQ(send_for(10 * kSecond), 0);
+  EXPECT_LE(lossy_spells, kSpellsOfProof + kSpellsOfLaterProof);
+}
+
+TEST_F(Overflows, N2323_NorAtItsOwnIfItBlocksWholeConnections) {
+  Random random(1);
+  std::vector<bool> blocked;
+  chain.play = [&](size_t hop, const auto& datagram) {
+    return hop == PlayedChain::kFirewall && (blocked[PlayedChain::serial(datagram)] || is_policed(2));
+  };
+  const auto send = [&](Nanos time) {
+    chain.send(
+        [&](uint32_t) {
+          blocked.push_back(random.chance(0.5));
+          return PlayedChain::packet(serial++, blocked.back() ? 23 : 80);
+        },
+        kGap, time);
+  };
+  send(10 * kSecond);
+  const uint64_t first = lost;
+  send(10 * kSecond);
+  EXPECT_EQ(lost, first);
+  EXPECT_LE(lossy_spells, kSpellsOfProof + kSpellsOfLaterProof);
+}
+
+TEST_F(Overflows, N2323_AQueueThatTakesShortSpellsLosesNothing) {
+  police(8);
+  const Nanos since = chain.tap(0).steady_wall();
+  EXPECT_EQ(send_for(10 * kSecond), 0);
+  EXPECT_THAT(chain.findings(), testing::IsEmpty());
+  EXPECT_GT(clean_packets(since), 8 * kSecond / kGap);
+}
+
+TEST_F(Overflows, N2323_OneThatComesLaterIsFoundAsSoon) {
+  send_for(10 * kSecond);
+  police(4);
+  EXPECT_GT(send_for(2 * kSecond), 0);
+  EXPECT_EQ(send_for(10 * kSecond), 0);
+  EXPECT_LE(lossy_spells, kSpellsOfProof);
+}
+
+// No tagger can pass this one, as the entry proves.
+TEST_F(Overflows, Open_N2323_NotEvenTheFirstSpellsLoseAPacket) {
+  police(1);
+  send_for(2 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0), "");
+}
+
+class LearnedLimit : public Overflows {
+ protected:
+  void SetUp() override {
+    police(1);
+    send_for(5 * kSecond);
+    ASSERT_EQ(thwarted(), 1);
+  }
+
+  Random random{1};
+};
+
+TEST_F(LearnedLimit, N2323_OutlastsANewKeyThoughTheVerifierIsDown) {
+  chain.rotate_key(random);
+  chain.verifier->kill();
+  EXPECT_EQ(send_for(5 * kSecond), 0);
+  EXPECT_EQ(thwarted(), 1);
+}
+
+TEST_F(LearnedLimit, N2323_OutlastsTheTaggersRestart) {
+  chain.tap(0).restart();
+  EXPECT_EQ(send_for(5 * kSecond), 0);
+  EXPECT_EQ(thwarted(), 1);
+}
+
+TEST_F(LearnedLimit, N2323_OutlastsBothItsVerifierAndItsTagger) {
+  chain.verifier->restart();
+  chain.tap(0).restart();
+  EXPECT_EQ(send_for(5 * kSecond), 0);
+  EXPECT_EQ(thwarted(), 1);
+}
+
+TEST_F(LearnedLimit, AnotherMaxDelayGivesTheHoldsAnotherTry) {
+  police(1000);
+  chain.set_max_delay(4 * kMillisecond);
   chain.rotate_key(random);
   const Nanos since = chain.tap(0).steady_wall();
   send_for(10 * kSecond);

@@ -107,6 +107,7 @@ class PlayedChain {
   // The firewall gets one more permission with the next key.
   void allow(const std::string& permission) { chain_.mutable_functions(0)->add_allow(permission); }
   void set_name(const std::string& name) { chain_.mutable_functions(0)->set_name(name); }
+  void set_max_delay(Nanos delay) { chain_.set_max_delay_us(delay / kMicrosecond); }
   void set_may_drop(bool may) { chain_.mutable_functions(0)->set_may_drop(may); }
   void set_allowed(const std::vector<std::string>& all) {
     chain_.mutable_functions(0)->mutable_allow()->Assign(all.begin(), all.end());
