@@ -12,6 +12,8 @@ constexpr size_t kCoresPerServer = 10;
 constexpr double kBusyServerRate = 300'000;
 constexpr double kSmallMachineRatePerCore = 5'000;
 
+constexpr Nanos kAfterTheft = 6 * kSecond;
+
 double default_rate() {
   const size_t busy_servers = usable_cores() / kCoresPerServer;
   return busy_servers > 0 ? kBusyServerRate * busy_servers : kSmallMachineRatePerCore * usable_cores();
@@ -47,6 +49,8 @@ struct BenchCluster {
       print_figures(untapped_figures(*untapped), local.json);
       return 0;
     }
+    local.theft.seed = workload.seed;
+    if (local.theft.share > 0) schedule.lead_out = kAfterTheft;
     const auto testbed = Testbed::start_local(shape, workload, local.data_dir);
     if (!testbed) return testbed.error();
     return local.run(**testbed, schedule,
@@ -77,6 +81,12 @@ void add_bench_cluster(CLI::App& bench) {
       .add_flag("--against-untapped", options->against_untapped,
                 "Do that first, and tell what ChainWitness adds to the whole machine's CPU")
       ->excludes(untapped);
+  CLI::Option* steal = command
+                           .add_option("--steal", options->local.theft.share,
+                                       "Take this share of each core, 5 to 50 ms at a time")
+                           ->check(CLI::Range(0.0, 0.9));
+  command.add_flag("--steal-together", options->local.theft.together, "From all cores at the same moments")
+      ->needs(steal);
   add_load_flags(command, options->workload);
   add_shape_flags(command, options->shape);
   add_chain_flags(command, options->workload);

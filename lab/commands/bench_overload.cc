@@ -1,6 +1,7 @@
 #include "lab/commands/flags.h"
 #include "lab/commands/live_commands.h"
 #include "lab/commands/local_run.h"
+#include "lab/live/recovery.h"
 #include "lab/live/slow_core.h"
 #include "lab/live/verdict_log.h"
 
@@ -9,43 +10,9 @@ namespace {
 
 constexpr size_t kNeighbourTenants = 4;
 constexpr size_t kNeighbourChains = 8;
-constexpr Nanos kTrial = 4 * kSecond;
+constexpr Nanos kTrial = 9 * kSecond;
 constexpr Nanos kAftermath = 6 * kSecond;
 constexpr double kMostShare = 0.95;
-
-// How long after the flood a chain was last unwatched, or its reader behind.
-class Recovery {
- public:
-  void hear(const std::string& chain, const Heard& heard) {
-    const std::scoped_lock lock(mutex_);
-    if (heard.what == Heard::What::kBehind && !behind_.contains(chain))
-      behind_[chain] = &troubles_.emplace_back(Trouble{heard.read, kForever});
-    if (heard.what == Heard::What::kCurrent && behind_.contains(chain))
-      behind_.extract(chain).mapped()->to = heard.read;
-    if (heard.what == Heard::What::kVerdict && heard.verdict.reason == Reason::kTapOverflow)
-      troubles_.push_back({heard.verdict.first_time, heard.verdict.last_time});
-  }
-
-  // It has recovered once no trouble has begun for as long as a verdict may take.
-  Nanos since(Nanos end) {
-    std::ranges::sort(troubles_, {}, &Trouble::from);
-    Nanos until = end;
-    for (const auto& [from, to] : troubles_) {
-      if (from < until + kTimely) until = std::max(until, std::min(to, lab_now()));
-    }
-    return until - end;
-  }
-
- private:
-  struct Trouble {
-    Nanos from;
-    Nanos to;
-  };
-
-  std::mutex mutex_;
-  std::deque<Trouble> troubles_;
-  std::map<std::string, Trouble*> behind_;
-};
 
 double servers_cpu_seconds(const Costs& costs) {
   double seconds = 0;
@@ -55,12 +22,27 @@ double servers_cpu_seconds(const Costs& costs) {
   return seconds;
 }
 
+// The server's CPU for a packet, in the trial's third cheapest second. The mean would count what is spent
+// only once, such as the seconds of growing the rings, and so give the server more than the rate needs.
+double cpu_seconds_a_packet(const Summary& trial) {
+  const std::vector<uint64_t> offered = trial.all().offered_by_second;
+  const auto& used = trial.costs.cpu_by_second;
+  std::vector<double> costs;
+  for (size_t second = 0; second < std::min(offered.size(), used.at("taps").size()); ++second) {
+    costs.push_back((used.at("taps")[second] + used.at("verifier")[second]) /
+                    std::max<double>(offered[second], 1));
+  }
+  std::ranges::sort(costs);
+  return costs.empty() ? 0 : costs[std::min<size_t>(2, costs.size() - 1)];
+}
+
 struct BenchOverload {
   Shape shape{.ledgers = 3, .replicas = 3};
   Workload workload{
       .chains = 16, .rate = 200'000, .tamper = {.packets = 1e-5, .strays = 0.2}, .trains_from = 0};
   Nanos length = 20 * kSecond;
   double overload = 2;
+  double given_share = 0;
   LocalRun local;
 
   // One server. The neighbours have reference chains, and one tenant's chains share the rest by Zipf's law.
@@ -91,7 +73,7 @@ struct BenchOverload {
         testbed ? (*testbed)->run({.length = kTrial, .lead_in = 4 * kSecond, .lead_out = 0})
                 : testbed.error();
     if (!trial) return trial.error();
-    const double share = servers_cpu_seconds(trial->costs) / trial->host_seconds;
+    const double share = cpu_seconds_a_packet(*trial) * workload.rate / overload;
     if (share > kMostShare)
       return fail(Code::kLimit, "one core cannot watch {} packets a second; lower --rate",
                   workload.rate / overload);
@@ -103,7 +85,7 @@ struct BenchOverload {
     if (workload.rate / overload <= kNeighbourChains * kReferenceChainRate)
       return fail(Code::kInvalid, "--rate leaves nothing for the flood beside the neighbours");
     Result<std::unique_ptr<SlowCore>> core = SlowCore::take();
-    const Result<double> share = core ? try_limit(**core) : core.error();
+    const Result<double> share = !core ? core.error() : given_share > 0 ? given_share : try_limit(**core);
     if (!share) return share.error();
     fmt::print(stderr, "{} packets a second on {:.3f} of a core, which watched {}\n", workload.rate, *share,
                workload.rate / overload);
@@ -137,6 +119,7 @@ struct BenchOverload {
         {"packets_lost", all.lost_by_taps},
         {"recovery_max_ms", recovery.since((*testbed)->last_schedule().measured().to) / kMillisecond}};
     figures.update(figures_of(*summary));
+    figures["cpu_by_second"] = summary->costs.cpu_by_second;
     figures["timely_by_second"] = all.timely_by_second;
     figures["neighbour_timely_by_second"] = summary->local.timely_by_second;
     figures["neighbour_offered_by_second"] = summary->local.offered_by_second;
@@ -163,6 +146,8 @@ void add_bench_overload(CLI::App& bench) {
                   "That rate over what the server's share of a core can watch")
       ->capture_default_str()
       ->check(CLI::Range(0.1, 100.0));
+  command.add_option("--share", options->given_share, "The server's share of a core, in place of a trial")
+      ->check(CLI::Range(0.01, kMostShare));
   add_path_flags(command, options->workload);
   cli::on_run(command, [options] { return options->run(); });
 }

@@ -1,5 +1,6 @@
 #include "lab/commands/local_run.h"
 
+#include "lab/live/recovery.h"
 #include "lab/live/verdict_log.h"
 
 namespace cw::lab {
@@ -16,8 +17,18 @@ Result<int> LocalRun::run(Testbed& testbed, const Schedule& schedule, nlohmann::
   if (!listener) return listener.error();
   std::optional<DeedLog> deeds;
   if (!data_dir.empty()) deeds.emplace(data_dir, testbed.plan());
-  const Result<Summary> summary = testbed.run(schedule, *listener, deeds ? &*deeds : nullptr);
+  Recovery recovery;
+  const auto hear = [&](const std::string& chain, const Heard& heard) {
+    recovery.hear(chain, heard);
+    if (*listener) (*listener)(chain, heard);
+  };
+  const Result<Summary> summary =
+      testbed.run(schedule, theft.share > 0 ? hear : *listener, deeds ? &*deeds : nullptr, theft);
   if (!summary) return summary.error();
+  if (theft.share > 0) {
+    figures["stolen_share"] = theft.share;
+    figures["recovery_max_ms"] = recovery.since(testbed.last_schedule().measured().to) / kMillisecond;
+  }
   figures.update(figures_of(*summary));
   if (untapped) figures.update(figures_against(*summary, *untapped));
   print_figures(figures, json);

@@ -10,6 +10,7 @@ struct LocalRun {
   std::string data_dir;
   std::string verdict_log;
   bool json = false;
+  Theft theft;  // In the measured time.
 
   void add_to(CLI::App& command);
 

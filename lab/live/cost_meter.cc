@@ -102,6 +102,9 @@ void CostMeter::sample_cpu(const node::NodeSettings& node, pid_t pid) {
   const double seconds = rise(pid, "cpu", *used);
   costs_.cpu_seconds[kind_of(node)] += seconds;
   use_of(node).cpu_seconds += seconds;
+  std::vector<double>& by_second = costs_.cpu_by_second[kind_of(node)];
+  by_second.resize(second_ + 1);
+  by_second.back() += seconds;
 }
 
 void CostMeter::sample_programs(const node::NodeSettings& node, pid_t pid) {
@@ -143,6 +146,7 @@ void CostMeter::sample_files(const node::NodeSettings& node, pid_t pid) {
 
 void CostMeter::begin() {
   costs_ = {};
+  second_ = 0;
   for (auto& [name, use] : nodes_) use.cpu_seconds = 0;
 }
 

@@ -31,6 +31,7 @@ class CostMeter {
   void sample_accounts(const node::NodeSettings& node, pid_t pid);
   void sample_files(const node::NodeSettings& node, pid_t pid);
   void begin();
+  void end_second() { ++second_; }
   Costs end() const;
 
  private:
@@ -48,6 +49,7 @@ class CostMeter {
   std::map<std::pair<pid_t, std::string>, double> counters_;
   std::map<std::string, NodeUse> nodes_;
   Costs costs_;
+  size_t second_ = 0;
 };
 
 }  // namespace cw::lab

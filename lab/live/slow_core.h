@@ -4,8 +4,10 @@
 
 #include <memory>
 #include <thread>
+#include <vector>
 
 #include "base/result.h"
+#include "base/time.h"
 
 namespace cw::lab {
 
@@ -24,6 +26,17 @@ class SlowCore {
  private:
   cpu_set_t core_{};
   std::jthread rival_;
+};
+
+// Takes a share of each of the calling thread's cores in slices of 5 to 50 ms, as a host does from a virtual
+// machine.
+struct Theft {
+  double share = 0;
+  bool together = false;  // All cores at the same moments, so that no thread can move to another.
+  uint64_t seed = 0;
+
+  // Real-time threads do that between two of the lab's times, or until they are destroyed.
+  Result<std::vector<std::jthread>> start(Nanos from, Nanos to) const;
 };
 
 }  // namespace cw::lab

@@ -16,6 +16,7 @@ struct Costs {
   double held_packets = 0;                         // By taggers.
   std::map<std::string, Totals> accounts;          // By role, and those of the "machine".
   std::map<std::string, Totals> delays;            // The verifiers' histograms, by phase.
+  std::map<std::string, std::vector<double>> cpu_by_second;  // Of the processes, by role.
 
   // No figure for the product includes these. Each holds the one before.
   double station_cpu_seconds =
@@ -49,8 +50,8 @@ struct Summary {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Costs, cpu_seconds, sent_bytes, wire_bytes, feed_bytes, most_cpu_seconds,
-                                   most_files, held_packets, accounts, delays, station_cpu_seconds,
-                                   lab_cpu_seconds, machine_cpu_seconds)
+                                   most_files, held_packets, accounts, delays, cpu_by_second,
+                                   station_cpu_seconds, lab_cpu_seconds, machine_cpu_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, hosts, host_seconds, local, spread, severed, flooding, shed,
                                    lateness, link_packets, link_messages, costs)
 

@@ -115,6 +115,7 @@ Costs Testbed::measure(MeasuredTime time, Experiment* experiment) {
   for (Nanos next = time.from + kSampleEvery; next < time.to; next += kSampleEvery) {
     sleep_until(next);
     sample(&CostMeter::sample_cpu);
+    if ((next - time.from) % kSecond == 0) meter.end_second();
     if ((next - time.from) % kCountFilesEvery == 0) sample(&CostMeter::sample_files);
   }
   sleep_until(time.to);
@@ -122,7 +123,8 @@ Costs Testbed::measure(MeasuredTime time, Experiment* experiment) {
   return meter.end();
 }
 
-Result<Summary> Testbed::run(Schedule schedule, const Experiment::Listener& listener, DeedLog* deeds) {
+Result<Summary> Testbed::run(Schedule schedule, const Experiment::Listener& listener, DeedLog* deeds,
+                             const Theft& theft) {
   Experiment experiment(listener);
   if (deeds != nullptr) experiment.tell_truth(std::bind_front(&DeedLog::see, deeds));
   if (Status added = experiment.add_host(plan_, *network_); !added) return added.error();
@@ -130,6 +132,8 @@ Result<Summary> Testbed::run(Schedule schedule, const Experiment::Listener& list
   schedule.start = lab_now() + kStartIn;
   last_schedule_ = schedule;
   if (Status started = experiment.start(schedule); !started) return started.error();
+  const auto thieves = theft.start(schedule.measured().from, schedule.measured().to);
+  if (!thieves) return thieves.error();
   const Costs costs = measure(schedule.measured(), &experiment);
   Summary summary = experiment.finish();
   summary.costs = costs;

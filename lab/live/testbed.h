@@ -2,6 +2,7 @@
 
 #include "lab/live/deed_log.h"
 #include "lab/live/experiment.h"
+#include "lab/live/slow_core.h"
 #include "os/temp_folder.h"
 #include "setup/supervisor.h"
 
@@ -34,7 +35,8 @@ class Testbed {
 
   // Runs the plan's traffic as soon as the readers are current, and checks it. The schedule's start is
   // ignored.
-  Result<Summary> run(Schedule schedule, const Experiment::Listener& listener = {}, DeedLog* deeds = nullptr);
+  Result<Summary> run(Schedule schedule, const Experiment::Listener& listener = {}, DeedLog* deeds = nullptr,
+                      const Theft& theft = {});
   const Schedule& last_schedule() const { return last_schedule_; }  // With the start that it had.
 
  private:
