@@ -157,6 +157,11 @@ Result<std::string> add_mark(const Link& link, const std::string& name) {
   return mark;
 }
 
+bool has_gone(int interface) {
+  std::array<char, IF_NAMESIZE> name{};
+  return if_indextoname(interface, name.data()) == nullptr && errno == ENXIO;
+}
+
 std::string name_of_link(int index) {
   const Result<Link> link = find_link(index);
   return link ? link->name : fmt::format("interface {}", index);

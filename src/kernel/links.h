@@ -56,6 +56,9 @@ Result<std::string> add_mark(const Link& link, const std::string& name);
 
 std::string name_of_link(int index);  // For a message.
 
+// Linux has then closed it, and no frame of it is in any program. This waits for no lock.
+bool has_gone(int interface);
+
 // What may have changed.
 struct LinkNews {
   std::set<int> interfaces;

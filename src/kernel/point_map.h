@@ -5,12 +5,17 @@
 #include <set>
 
 #include "base/slice.h"
+#include "base/time.h"
 #include "kernel/program.h"
 
 namespace cw::kernel {
 
 // A program's map of points. Wherever there is a VXLAN point, it also has the one that asks for fragments.
 // Wherever there are only slices, it has the one that leads to their map.
+//
+// Linux gives the memory of an entry that is replaced or deleted to the next one at once, though a program
+// may still be reading it. That frame would be logged for another point or chain. So no entry is written
+// needlessly, and none while a program may have one that was freed.
 class PointMap {
  public:
   explicit PointMap(Program program) : program_(std::move(program)) {}
@@ -19,12 +24,18 @@ class PointMap {
   void erase(const PointKey& key, const Slice& slice);
 
  private:
-  bool lead_to_slices(const PointKey& key) const;
+  using Place = std::pair<int, std::string>;  // A map, and a key's bytes.
+
+  bool write_entry(int map, const auto& key, const PointValue& value);
+  void delete_entry(int map, const auto& key, uint32_t interface);
+  bool lead_to_slices(const PointKey& key);
   void erase_plain(const PointKey& key, const Slice& slice);
 
   Program program_;
   int map_ = program_.map("points");
   int slices_ = program_.map("slices");
+  std::map<Place, PointValue> entries_;
+  Nanos freed_at_ = kLongAgo;
   std::map<uint64_t, std::set<Slice>> plain_;                            // By hook.
   std::map<uint64_t, std::set<std::pair<uint16_t, uint32_t>>> tunnels_;  // By hook, their ports and VNIs.
 };

@@ -687,5 +687,31 @@ TEST_F(WatcherTest, RemovesWhatADeadProcessLeftAndItsOwnAtTheEnd) {
   }
 }
 
+// Linux gives an entry's memory to the next one at once, though a program may still be reading it.
+TEST_F(WatcherTest, N5302_NoFrameIsLoggedForAnotherChainWhileTheMapChanges) {
+  add_pair("c", "d");
+  for (const bool moves : {false, true}) {
+    sink = {};
+    watcher->set_chain(chain(1));
+    std::atomic<size_t> sent = 0;
+    std::jthread traffic([&](const std::stop_token& stop) {
+      for (; !stop.stop_requested(); ++sent) send(numbered_frame(1));
+    });
+    for (uint32_t round = 0; round < (moves ? 40 : 20000) || sent < 1000; ++round) {
+      pb::Chain first = chain(1);
+      if (moves) first.set_vni(1 + 2 * (round % 2));
+      watcher->set_chain(first);
+      watcher->set_chain(chain(2, {"c:tx"}, {"d:rx"}));
+      watcher->drain(sink);
+    }
+    traffic = {};
+    drain();
+    for (const std::vector<Packet>& side : sink.got) {
+      EXPECT_THAT(side, testing::Not(testing::IsEmpty()));
+      EXPECT_EQ(std::ranges::count(side, in_vxlan(numbered_frame(1), 2)), 0);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace cw::kernel
