@@ -27,10 +27,15 @@ start_ovn() {
 }
 
 # cable GUEST ARM PORT NUMBER ADDRESS: the port gets its own address as from libvirt.
+# A switch in user space has its copy of a frame before a tagger could hold it. So the port is on a Linux bridge of its
+# own, as in OpenStack's hybrid plug, and PORT-ovs leads from that to the switch.
 cable() {
   inside hv ip link add "$3" address "$(mac "$4" | sed s/^02/fe/)" type veth peer name "$2" address "$(mac "$4")" netns "$prefix-$1"
   inside hv tc qdisc add dev "$3" clsact
-  inside hv ip link set "$3" up
+  inside hv ip link add "$3-br" up type bridge mcast_snooping 0
+  inside hv ip link add "$3-up" master "$3-br" up type veth peer name "$3-ovs"
+  inside hv ip link set "$3-ovs" up
+  inside hv ip link set "$3" master "$3-br" up
   inside "$1" ethtool -K "$2" tx off >/dev/null
   inside "$1" ip address add "$5/24" dev "$2"
   inside "$1" ip link set dev "$2" up
@@ -40,7 +45,7 @@ cable() {
 attach() {
   cable "${@:1:5}"
   ovn-nbctl lsp-add "$6" "$3" -- lsp-set-addresses "$3" "$(mac "$4") $5"
-  ovs-vsctl add-port br-int "$3" -- set interface "$3" "external_ids:iface-id=$3"
+  ovs-vsctl add-port br-int "$3-ovs" -- set interface "$3-ovs" "external_ids:iface-id=$3"
 }
 
 for each in hv client neighbour moved fw server; do host $each; done
@@ -118,7 +123,7 @@ PYTHON
 }
 
 stop_neighbour() {
-  ovs-vsctl del-port vm2
+  ovs-vsctl del-port vm2-ovs
   inside hv ip link del vm2
   sleep 3
 }
@@ -143,7 +148,7 @@ inside hv tc filter add dev vm1 egress priority 9 protocol ip u32 match u32 0 0 
 sleep 1
 kill $pinging
 sleep 0.5
-ovs-vsctl del-port vm1 -- add-port br-int vm1-moved -- set interface vm1-moved external_ids:iface-id=vm1
+ovs-vsctl del-port vm1-ovs -- add-port br-int vm1-moved-ovs -- set interface vm1-moved-ovs external_ids:iface-id=vm1
 inside hv ip link del vm1
 cw port delete web vm1 127.0.0.1
 ovn-nbctl --wait=hv sync
