@@ -92,4 +92,11 @@ bool is_routed_to(const pb::Chain& chain, int stage, bool back) {
   });
 }
 
+bool is_last_link_switched(const pb::Chain& chain, bool back) {
+  if (back && !has_way_back(chain)) return false;
+  const std::vector<Leg> legs = legs_of(chain);
+  const bool has_own_way = back && !legs.empty() && legs.back().back;
+  return is_switched_to(chain, has_own_way ? legs.back().function + 1 : exit_stage(chain));
+}
+
 }  // namespace cw

@@ -45,4 +45,7 @@ bool is_routed_for(const pb::Chain& chain, int stage, Marks packet, int maker);
 // Whether it is for any packet of that direction.
 bool is_routed_to(const pb::Chain& chain, int stage, bool back);
 
+// Whether the link is switched by which packets of that direction reach the exit.
+bool is_last_link_switched(const pb::Chain& chain, bool back);
+
 }  // namespace cw

@@ -83,7 +83,7 @@ void Lane::add_overtaker(uint8_t to, bool back, uint64_t name, Nanos entered, Na
   (proven ? way->proven : way->likely).add(name, entered, left);
 }
 
-void Lane::advance(Nanos bound, std::span<const uint8_t> instances, Barred barred) {
+void Lane::advance(Nanos bound, std::span<const uint8_t> instances, Barred barred, bool is_switched) {
   const auto is_closed = [&](uint8_t instance) { return is_barred(barred, source_, instance); };
   const Nanos latest = std::ranges::all_of(instances, is_closed) ? kLongAgo : kForever;
   limits_.fill({latest, latest});
@@ -101,6 +101,11 @@ void Lane::advance(Nanos bound, std::span<const uint8_t> instances, Barred barre
       limits.overdue = std::min(limits.overdue, way == ways_.end() ? kLongAgo : way->proven.passed());
       limits.overtaken = std::min(limits.overtaken, way == ways_.end() ? kLongAgo : way->proven.overtaken());
     }
+  }
+  if (!is_switched) return;
+  for (const Way& way : ways_) {
+    Nanos& overdue = limits_[way.back].overdue;
+    overdue = std::max(overdue, std::min(way.proven.passed(), bound - kSwitchedLimit - kTick));
   }
 }
 

@@ -7,10 +7,7 @@ namespace cw::verify {
 
 ExitCopies::ExitCopies(const pb::Chain& chain) : has_way_back_(has_way_back(chain)) {
   if (chain.more_exits().empty()) return;
-  const std::vector<Leg> legs = legs_of(chain);
-  const int last_on_way_back =
-      legs.empty() || !legs.back().back ? exit_stage(chain) : legs.back().function + 1;
-  is_switched_ = {chain.exit_switched(), has_way_back_ && is_switched_to(chain, last_on_way_back)};
+  is_switched_ = {is_last_link_switched(chain, false), is_last_link_switched(chain, true)};
 }
 
 void ExitCopies::add(decide::Source source, std::span<const Sighting> packets, Nanos offset, Nanos error) {

@@ -1,6 +1,7 @@
 // A link that is declared switched refuses connections and copies packets. Neither is excused.
 #include "tests/verify/verdicts/played_chain.h"
 #include "verify/exit_copies.h"
+#include "verify/recover/shape.h"
 
 namespace cw::lab::switched_test {
 namespace {
@@ -70,6 +71,19 @@ TEST(Switched, TheNextOwnerLabelsAlike) {
 TEST(Switched, NoOtherHopGetsTheLabel) {
   EXPECT_THAT(refuse(4, 400, pb::FLOWS_AUTO), ElementsAre(Pair("ids>dpi 20000", 4), Pair("ids>dpi 25", 5)));
   EXPECT_THAT(refuse(5, 400, pb::FLOWS_AUTO), ElementsAre(Pair("dpi 20000", 4), Pair("dpi 25", 5)));
+}
+
+TEST(Switched, N5301_OnlyTheDirectionThatIsDeclaredHasTheShorterLimit) {
+  pb::Chain chain;
+  pb::Function& function = *chain.add_functions();
+  for (pb::Tap* tap : {chain.mutable_tagger(), function.mutable_witness(), chain.mutable_exit()}) {
+    for (const char* point : {"a:rx", "b:rx back"}) tap->add_points(point);
+  }
+  EXPECT_THAT(recover::shape_of(chain).back().switched, ElementsAre());
+  function.set_switched(true);
+  EXPECT_THAT(recover::shape_of(chain).back().switched, ElementsAre(4));
+  chain.set_exit_switched(true);
+  EXPECT_THAT(recover::shape_of(chain).back().switched, ElementsAre(2, 4));
 }
 
 TEST(Switched, OnlyAPacketThatAnotherExitHasJustLoggedIsACopy) {
