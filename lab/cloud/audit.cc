@@ -13,7 +13,8 @@ namespace cw::cloud {
 namespace {
 
 constexpr Nanos kDating = kSecond;  // How far a finding, a gap or an incident may be dated from its packets.
-constexpr Nanos kHopLimit = 3 * kSecond;  // As docs/reference/verdicts.md has it.
+constexpr Nanos kHopLimit = 3 * kSecond;  // These two are as docs/reference/verdicts.md has them.
+constexpr Nanos kRunDating = 500 * kMillisecond;
 constexpr Nanos kLongestSequel = 30 * kSecond;
 constexpr Nanos kStamping = 20 * kMillisecond;  // And a block from its own.
 
@@ -96,25 +97,34 @@ class Pairing {
       return std::tuple(claim.finding->switched && harms_[i].cause == Harm::Cause::kDeed,
                         distance(*claim.verdict, harms_[i].time), harms_[i].cause);
     });
-    found.resize(std::min(found.size(), claim.unpaired));
     return found;
   }
 
   void take(Claim& claim, const Alternative& reading, Nanos slack) {
     for (const size_t i : candidates(claim, reading, slack)) {
+      if (claim.unpaired == 0) return;
       told_by_[i] = &claim;
       --claim.unpaired;
     }
   }
 
-  // A drop and an injection of one connection at one place look like a modification.
+  // A drop looks like a modification if its connection has an injection at that place, while the packet may
+  // still have been inside.
   void take_as_two(Claim& claim) {
     if (claim.finding->kind != Kind::kModify) return;
-    const std::vector drops = candidates(claim, {Kind::kDrop, claim.finding->where}, kDating);
-    const std::vector extras = candidates(claim, {Kind::kInject, claim.finding->where}, kHopLimit);
-    for (size_t i = 0; i < std::min(drops.size(), extras.size()); ++i, --claim.unpaired) {
-      told_by_[drops[i]] = told_by_[extras[i]] = &claim;
-      is_fixed_[drops[i]] = is_fixed_[extras[i]] = true;
+    for (const size_t drop : candidates(claim, {Kind::kDrop, claim.finding->where}, kDating)) {
+      const auto is_its_other_half = [&](size_t extra) {
+        const Nanos later = harms_[extra].time - harms_[drop].time;
+        return harms_[extra].connection == harms_[drop].connection && later >= -kRunDating &&
+               later <= kHopLimit + kRunDating;
+      };
+      const std::vector extras =
+          candidates(claim, {Kind::kInject, claim.finding->where}, kHopLimit + kRunDating);
+      const auto extra = std::ranges::find_if(extras, is_its_other_half);
+      if (extra == extras.end()) continue;
+      told_by_[drop] = told_by_[*extra] = &claim;
+      is_fixed_[drop] = is_fixed_[*extra] = true;
+      --claim.unpaired;
     }
   }
 

@@ -120,6 +120,16 @@ TEST_F(CloudAudit, TakesASequelAndAModificationThatWasTwoDeeds) {
   EXPECT_THAT(result().untold, IsEmpty());
 }
 
+TEST_F(CloudAudit, TwoDeedsAreNoModificationUnlessTheInjectionCameWhileThePacketMayHaveBeenInside) {
+  harmed().findings = {{.kind = Kind::kModify, .packets = 1, .where = "fw>exit", .connection = ends}};
+  truth.harms[0].time = 5100 * kMillisecond;
+  Harm& injection = truth.harms.emplace_back(Harm::Cause::kDeed, Kind::kInject, Place::kLastLink, ends);
+  for (const auto& [ms, is_right] : {std::pair{3000, false}, {4800, true}, {8000, true}, {8800, false}}) {
+    injection.time = ms * kMillisecond;
+    EXPECT_EQ(result().wrong.empty(), is_right) << ms;
+  }
+}
+
 TEST_F(CloudAudit, ADeedHidesNoNeedlessAlarmInItsIncident) {
   truth.harms.push_back({Harm::Cause::kLife, Kind::kDrop, Place::kLastLink, ends, 5600 * kMillisecond});
   harmed().findings.push_back(harmed().findings[0]);
