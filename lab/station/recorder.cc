@@ -97,11 +97,25 @@ void Recorder::slipped(const Slip& slip) {
   news_.slips.push_back(slip);
 }
 
+void Recorder::may_be_lost(const Slip& loss) {
+  const std::scoped_lock lock(mutex_);
+  add_loss(loss, news_.slips);
+}
+
+// No trip shows what other machines did to a packet that never came back. Each of their stages may have kept
+// it past its limit before a later one lost it.
+void Recorder::add_loss(const Slip& loss, std::vector<Slip>& slips) const {
+  if (!spread_) return slips.push_back(loss);
+  for (Stage stage = 0; stage <= sink_; ++stage) {
+    if (loss.where[stage]) slips.push_back({loss.serial, only(stage), loss.time});
+  }
+}
+
 // Returns false if the packet may still get further.
 bool Recorder::give_up(Flight& flight, Nanos overdue, const Inquest& inquest) {
   const std::optional<Stages> where = flight.seen.get() > overdue ? std::nullopt : inquest(flight);
   if (!where) return false;
-  if (where->any()) news_.slips.push_back({flight.truth.serial, *where, flight.seen.get()});
+  if (where->any()) add_loss({flight.truth.serial, *where, flight.seen.get()}, news_.slips);
   flight.end(where->any() ? Fate::kLostByLab : Fate::kLostByTap);
   return true;
 }
@@ -128,7 +142,7 @@ void Recorder::take_extras(Nanos overdue, const Inquest& inquest) {
       flight.stage.set(static_cast<int8_t>(extra.stage));
       const std::optional<Stages> where = inquest(flight);
       if (!where) break;
-      if (where->any()) injection.slips.push_back({extra.serial, *where, extra.left});
+      if (where->any()) add_loss({extra.serial, *where, extra.left}, injection.slips);
     }
     if (!injection.by_policy || !injection.slips.empty()) news_.injections.push_back(std::move(injection));
     extra_by_serial_.erase(extra.serial);

@@ -21,7 +21,7 @@ class Recorder {
   using Inquest = std::function<std::optional<Stages>(const Flight&)>;
 
   // Frames that are not `stamped` with their serial number are known by their fingerprints.
-  Recorder(bool stamped, Stage sink) : stamped_(stamped), sink_(sink) {}
+  Recorder(bool stamped, Stage sink, bool spread = false) : stamped_(stamped), spread_(spread), sink_(sink) {}
 
   uint32_t next_serial() const { return flights_.next_serial(); }
   Flight& sent(Bytes frame, uint64_t connection, bool last, Nanos now);
@@ -39,6 +39,7 @@ class Recorder {
   void sent_on(uint32_t serial, Stage stage, Nanos now, bool held);
 
   void slipped(const Slip& slip);
+  void may_be_lost(const Slip& loss);
 
   // Hands over what has ended since the last call. With a `now` of kForever, that is everything.
   Truth take(Nanos now, const Inquest& inquest);
@@ -56,6 +57,7 @@ class Recorder {
   Flight* follow(Stage stage, Bytes frame, Nanos time);
   void note_departure(Bytes frame, Flight* flight, Nanos time, Nanos read);
   void note_delivery(Bytes frame, Flight* flight, Nanos time);
+  void add_loss(const Slip& loss, std::vector<Slip>& slips) const;
   bool give_up(Flight& flight, Nanos overdue, const Inquest& inquest);
   void take_departed(Nanos overdue, const Inquest& inquest);
   void take_extras(Nanos overdue, const Inquest& inquest);
@@ -64,6 +66,7 @@ class Recorder {
   static constexpr int8_t kTold = 127;  // The stage of a flight whose truth has been handed over.
 
   bool stamped_;
+  bool spread_;  // Other machines play part of the path.
   Stage sink_;
   Flights flights_;
   alignas(64) std::mutex mutex_;  // Guards the rest, which stamped packets need only at the first link.

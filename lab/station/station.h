@@ -121,7 +121,7 @@ class Station {
     Chain(Route from, Station& station)
         : route(std::move(from)),
           station(station),
-          recorder(!route.recording, station.sink_),
+          recorder(!route.recording, station.sink_, route.spread),
           mix(route.home && !route.recording ? route.rate : 0, route.seed, route.shares) {}
 
     bool takes(Stage stage, Bytes datagram) const;

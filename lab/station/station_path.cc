@@ -161,7 +161,7 @@ bool Station::ends_ahead(const Chain& chain, Flight& flight, size_t link) const 
        ++next) {
     if (blocks(chain, next, flight.truth.serial)) {
       if (chain.route.spread) {  // The network may lose it first.
-        chain.home->recorder.slipped(
+        chain.home->recorder.may_be_lost(
             {flight.truth.serial, stages_between(link_stage(link), function_stage(next)), flight.seen.get()});
       }
       flight.end(Fate::kBlocked);

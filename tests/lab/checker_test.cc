@@ -429,6 +429,22 @@ TEST_F(CheckerTest, N1680_TakesAFindingInALaterCopysBlockOnlyIfAFunctionHeldTheP
   EXPECT_EQ(violations(link_stage(0), 3 * kSecond), wrong);
 }
 
+TEST_F(CheckerTest, N5400_TakesOneDropOfAVanishedPacketAtEachHop) {
+  accuse(151, Kind::kDrop, "firewall>ids");
+  Verdict& stray = return_then_accuse(151, "ids>dpi");
+  stray.packets = verdict_of(151).policy_drops = 0;
+  truth_.packets[151].fate = Fate::kLostByLab;
+  truth_.slips = {{151, stages_between(0, sink_stage(3)), kStart + 151 * kGap}};
+  const Counts twice{{"told_twice", 1}};
+  EXPECT_EQ(check().violations, twice) << "one slip is one deed";
+
+  truth_.slips.clear();
+  for (Stage stage = 0; stage <= sink_stage(3); ++stage) hold(151, stage, 0);
+  EXPECT_THAT(check().examples, IsEmpty());
+  stray.findings[0].where = "firewall>ids";
+  EXPECT_EQ(check().violations, twice);
+}
+
 TEST_F(CheckerTest, WantsADropAmongCopiesToldOnceHoweverLate) {
   for (const uint32_t packet : {151, 251, 351}) {
     truth_.packets[packet].has_copies = true;

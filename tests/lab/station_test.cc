@@ -387,31 +387,43 @@ TEST(Station, FollowsAPacketForAsLongAsItMayStillHaveIt) {
   EXPECT_EQ(truth.slips.size(), 2 * packets);
 }
 
-// Its first link is here, and the rest of its way takes as long as this test says.
-TEST(Station, DoubtsOnlyASpreadChainsPacketsWhoseTripPassedTheWitnessLimit) {
+// Its first link is here, and the rest of its way takes `trip`, or has no end.
+Truth truth_of_spread_chain(std::optional<Nanos> trip) {
   struct Sent final : Station::Outlet {
     void send(Stage from, const NextHop&, Bytes datagram, uint64_t) override {
       if (from == kSink) datagrams.emplace_back(datagram.begin(), datagram.end());
     }
     std::vector<std::vector<uint8_t>> datagrams;
   };
-  for (const Nanos trip : {kSecond, 1300 * kMillisecond}) {
-    Sent sent;
-    Route route{.vni = 7, .rate = 10'000, .stages = 1 | 1 << kSink, .next = std::vector<NextHop>(kSink + 1)};
-    route.spread = true;
-    Station station({reference_path({.loss = 0, .firewall_drops = 0}), {}, {route}, 1, 0, kSecond}, sent);
-    constexpr Nanos kLeft = 50 * kMillisecond;
-    station.generate(kLeft);
-    ASSERT_FALSE(sent.datagrams.empty());
-    for (std::vector<uint8_t>& datagram : sent.datagrams) {
-      station.receive(0, datagram, kLeft);
-      station.receive(kSink, datagram, kLeft + trip);
-    }
-    Truth truth;
-    station.take_truth(kForever, 1, [&](uint32_t, Truth all) { truth = std::move(all); });
-    EXPECT_EQ(count(truth, Fate::kDelivered), sent.datagrams.size());
-    EXPECT_EQ(truth.slips.size(), trip == kSecond ? 0 : sent.datagrams.size());
+  Sent sent;
+  Route route{.vni = 7, .rate = 10'000, .stages = 1 | 1 << kSink, .next = std::vector<NextHop>(kSink + 1)};
+  route.spread = true;
+  Station station({reference_path({.loss = 0, .firewall_drops = 0}), {}, {route}, 1, 0, kSecond}, sent);
+  constexpr Nanos kLeft = 50 * kMillisecond;
+  station.generate(kLeft);
+  EXPECT_FALSE(sent.datagrams.empty());
+  for (std::vector<uint8_t>& datagram : sent.datagrams) {
+    station.receive(0, datagram, kLeft);
+    if (trip) station.receive(kSink, datagram, kLeft + *trip);
   }
+  station.release(0, 2 * kLeft);
+  Truth truth;
+  station.take_truth(kForever, 1, [&](uint32_t, Truth all) { truth = std::move(all); });
+  EXPECT_EQ(count(truth, trip ? Fate::kDelivered : Fate::kLostByLab), sent.datagrams.size());
+  return truth;
+}
+
+TEST(Station, DoubtsOnlyASpreadChainsPacketsWhoseTripPassedTheWitnessLimit) {
+  for (const Nanos trip : {kSecond, 1300 * kMillisecond}) {
+    const Truth truth = truth_of_spread_chain(trip);
+    EXPECT_EQ(truth.slips.size(), trip == kSecond ? 0 : truth.packets.size());
+  }
+}
+
+TEST(Station, N5400_LetsEachStageOfASpreadChainDropAVanishedPacketOnce) {
+  const Truth truth = truth_of_spread_chain(std::nullopt);
+  for (Stage stage = 0; stage <= kSink; ++stage) EXPECT_EQ(slips_at(truth, stage), truth.packets.size());
+  EXPECT_EQ(truth.slips.size(), (kSink + 1) * truth.packets.size());
 }
 
 TEST(Station, ListsPacketsThatNeverLeftTheTagger) {

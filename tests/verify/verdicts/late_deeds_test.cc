@@ -90,6 +90,25 @@ TEST(ABlockThatIsStillOpen, IsVouchedForOnlyIfAPacketThatIsLetGoLateArrives) {
   }
 }
 
+// The link to the IDS stands still for 3.4 s and keeps its order. The next link loses the start of the burst.
+TEST(APacketThatWasHeldTooLong, N5400_IsDroppedOnceMoreByTheLinkThatLosesIt) {
+  PlayedChain chain;
+  const Nanos until = chain.world.now() + 4400 * kMillisecond;
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    const uint32_t serial = PlayedChain::serial(datagram);
+    const bool holds = hop == 2 && serial >= 100 && chain.world.now() < until;
+    if (holds) chain.deliver(hop, datagram, until - chain.world.now() + serial);
+    return holds || (hop == 4 && serial / 10 == 10);
+  };
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth, nth); }, 10 * kMillisecond, 8 * kSecond);
+  EXPECT_THAT(chain.findings(),
+              ElementsAre(Pair("drop firewall>ids", testing::Ge(10)), Pair("drop ids>dpi", 10)));
+  for (const Verdict& verdict : chain.saved().verdicts) {
+    for (const Finding& finding : verdict.findings)
+      EXPECT_EQ(verdict.flow == kStrayFlow, finding.where == "ids>dpi");
+  }
+}
+
 // The firewall takes almost its limit over each.
 TEST(ABlockThatIsStillOpen, IsNotVouchedForAfterASlowFunctionsPacketIsToldAsDropped) {
   PlayedChain chain;
