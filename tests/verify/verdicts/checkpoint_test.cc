@@ -83,18 +83,18 @@ TEST(Checkpoint, FormatFourGivesItsCursorsAndClocks) {
                                .clocks = full_checkpoint().clocks}));
 }
 
+// Written by ee3e5331.
 TEST(Checkpoint, FormatSixHasLeftoversWithNoSelectors) {
+  const Result<Checkpoint> read = decode_checkpoint(boost::algorithm::unhex(std::string(
+      "06030280c0e285e36806f4034fcefaedfe80988cccdb68070000000908090000000000000005020380f0b25202000b000000"
+      "00000000040000cfffb252000046000000000004636f72651f80c0e285e368a01f50028c011f0201010102076964733e6470"
+      "69010411c00002070000000009000000010501000369647301086669726577616c6c010503696473030004b501cefaedfe00"
+      "010102076964733e647069010411c000020700000000090000000105010003696473074b06000000010007000000110f1306"
+      "010a0c1f0201010102076964733e647069010411c00002070000000009000000010501000369647301086669726577616c6c"
+      "01050369647303000402f9ffffffffffffffbf01d68c014d01086669726577616c6c077769746e657373e807d00f020405")));
   Checkpoint expected = full_checkpoint();
   expected.leftovers.parts.front().selectors.clear();
-  std::string bytes = encode(expected);
-  // Nor has it the tagger's run-up, or a list of told drops.
-  Checkpoint with_run_up = expected;
-  with_run_up.place.points.front().run_up = 1;
-  bytes.erase(std::ranges::mismatch(bytes, encode(with_run_up)).in1);
   expected.told_drops.since = -350 * kMillisecond;
-  bytes.front() = 6;
-  bytes.pop_back();
-  const Result<Checkpoint> read = decode_checkpoint(bytes);
   ASSERT_TRUE(read);
   EXPECT_EQ(*read, expected);
 }
