@@ -208,6 +208,21 @@ TEST_P(UpperEvasionTest, K83_NothingIsHeldOnceAMacvlansSiblingInAnotherNamespace
   expect_all_in_order();
 }
 
+class LoopbackEvasionTest : public GatesTest {};
+INSTANTIATE_TEST_SUITE_P(Points, LoopbackEvasionTest, testing::Values("lo:tx"));
+
+TEST_P(LoopbackEvasionTest, N5402_NoFramePassesItsOwnXdpProgram) {
+  OwnNetwork::run("ip link set dev lo up");
+  send_to("192.0.2.9:4789", "");
+  const io::Descriptor link = add_xdp("lo", XDP_DROP);
+  ASSERT_GE(link.get(), 0);
+  start({{1, kShut}});
+  send_slowly(100);
+  watcher.reset();
+  receive();
+  EXPECT_THAT(read_at, IsEmpty());
+}
+
 TEST_P(UpperEvasionTest, K83_NothingIsHeldAboveATunnel) {
   add_upper("type vxlan id 9 remote 192.0.2.9 dstport 4790 dev a");
   start({{1, kShut}});
