@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "tests/verify/verdicts/played_chain.h"
 
 // The ends of spells meet a policer that no tagger can see.
@@ -138,11 +136,11 @@ TEST_F(Overflows, N2323_OneThatComesLaterIsFoundAsSoon) {
   EXPECT_LE(lossy_spells, kSpellsOfProof);
 }
 
-// No tagger can pass this one, as the entry proves.
-TEST_F(Overflows, Open_N2323_NotEvenTheFirstSpellsLoseAPacket) {
+// No tagger can spare them, as the entry proves.
+TEST_F(Overflows, N2323_TheFirstSpellsLosePacketsWhichAreTold) {
   police(1);
-  send_for(2 * kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0), "");
+  EXPECT_GT(send_for(2 * kSecond), 0);
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop dpi>exit", lost)));
 }
 
 class LearnedLimit : public Overflows {
@@ -174,6 +172,26 @@ TEST_F(LearnedLimit, N2323_OutlastsBothItsVerifierAndItsTagger) {
   chain.tap(0).restart();
   EXPECT_EQ(send_for(5 * kSecond), 0);
   EXPECT_EQ(thwarted(), 1);
+}
+
+TEST_F(LearnedLimit, N5403_OutlastsTheTaggersRestartWhileNoVerifierRuns) {
+  chain.verifier->kill();
+  chain.tap(0).restart();
+  EXPECT_EQ(send_for(10 * kSecond), 0);
+  chain.verifier->start();
+  EXPECT_EQ(send_for(5 * kSecond), 0);
+  EXPECT_EQ(thwarted(), 1);
+}
+
+TEST_F(Overflows, N5403_ARestartedTaggerHoldsAgainOnceAVerifierRuns) {
+  chain.verifier->kill();
+  chain.tap(0).restart();
+  send_for(5 * kSecond);
+  chain.verifier->start();
+  const Nanos since = chain.tap(0).steady_wall();
+  send_for(10 * kSecond);
+  EXPECT_THAT(chain.findings(), testing::IsEmpty());
+  EXPECT_GT(clean_packets(since), 8 * kSecond / kGap);
 }
 
 TEST_F(LearnedLimit, AnotherMaxDelayGivesTheHoldsAnotherTry) {
