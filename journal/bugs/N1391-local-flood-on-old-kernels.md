@@ -1,6 +1,6 @@
 # N1391: Before Linux 6.5, a hold is one more rare occasion on which a local flood that outranks `ksoftirqd`, and passes no `tx` point, can overflow its backlog.
 
-Status: open
+Status: limit
 Class: LOSS
 
 **Found by.** A developer (a model), on Linux 6.1 under emulation. A reviewer (a model) filed it, and ran nothing there.
@@ -85,7 +85,7 @@ At nice -20, none of 20 floods lost any with spells of 3 ms, before or now, at e
 **What remains** is Linux's own loss in the first row. It needs a flood that passes no program of ours before the backlog, and `ksoftirqd` woken while no tasklet is pending. A hold can still be the occasion in two moments: as its timer interrupts a run of softirqs,
 and between a prod's last lap and the end of that run, or that thread's sleep. Frames that are held then may find the backlog full too. The table cannot tell this from having no holds.
 
-**Proof that some such moment must remain,** by Linux 6.1.197's kernel/softirq.c and net/core/dev.c. It awaits a second model.
+**Proof that some such moment must remain,** by Linux 6.1.197's kernel/softirq.c and net/core/dev.c.
 
 1. A clean block needs a delayed frame. Take a quiet CPU, and a next hop behind a veth. Whoever lets the frame go, it is received in a run of `handle_softirqs` that would not be there without the hold.
 2. That run restarts, or is taken up again, for as long as the tagger leaves a tasklet pending. Unless it is to keep the CPU busy for ever, there is a last pass with none, in which its programs have all returned while interrupts are still on.
@@ -94,3 +94,6 @@ and between a prod's last lap and the end of that run, or that thread's sleep. F
 5. The two histories agree in all that the tagger has seen when it holds. So it is safe only if it never holds on such a kernel, and then no block is clean on Debian 12; or if it may change the host's scheduling, which the review above rejected.
 
 **Test.** `CgroupHarmTest.N1391_ARealTimeFloodLosesNothingToASpellsEnd`, in `make test-kernel`, bounds it: nothing is lost at `tx`, nor at `rx` when the release itself wakes `ksoftirqd`. Both failed without the prod. No test can place an interrupt in the moments that are left.
+
+**Review of the proof,** by a second model. Accepted. It found the exception for tasklets, and the wake at `need_resched`, in public copies of kernel/softirq.c. Another CPU can raise only the receiving softirq there, which waits for the same thread.
+The only cure left is to hold nothing on Debian 12, whose chains must read clean. The table was not repeated, and no real hardware has run the prod.

@@ -1,6 +1,6 @@
 # N2323: The end of a hold can overflow a short queue or a policer that the tagger cannot see, as on another host, so packets are lost and the function is accused.
 
-Status: open
+Status: limit
 Class: HARM
 
 **Found by.** A tester (a model), on the real programs, trying the first fix of H414.
@@ -34,7 +34,7 @@ The limit is saved in the ledger, and lasts until the chain's `max_delay` change
 *Proof of 1.* Follow the wealth that bets at a ratio of 6 on any loss in or just after a spell. It bets only on cells within *H* + *G* of the start of a spell that lost a packet. Their odds add up to at most *M*(2*H* + 3*G*).
 Each bet divides the wealth by 1 + 5 × its odds, so all of them by at most e^(5 × 0.21) < 3. The spell's own cell multiplies it by 6. So each such spell doubles the wealth, which begins at 2^16, or at 2^28 after a proof, and proves at 2^40.
 
-**What is left, and proposed as a limit.**
+**What is left.**
 
 - *The first loss* is forced, as above.
 - *Several more* are. Let a link lose packets at random, and let *q* be the odds of a spell that ends at a given packet. Then *k* losses all end spells with odds of *q*^*k*, and the logs are those of an overflow. A tagger that gives up its holds for good after *k* does so
@@ -42,6 +42,11 @@ Each bet divides the wealth by 1 + 5 × its odds, so all of them by at most e^(5
 - *Those in flight* are, since a MAC needs its spells within 1.65 s and no tap can see the loss alone. Their number is not the least possible: a slower first MAC spared a third, at a cost in throughput.
 - *A hop that itself drops a share of every connection at random* has no fixed bound, and no rule can give one. As that share nears 1, the logs with and without an overflow become the same. With a tenth the proof took 2 s. With half, and a policer that lost one packet
   for each 300 that were blocked, none came in 40 s.
-- A tagger that restarts while no verifier runs has no limit until one does.
 
-**Test.** `Overflows.N2323_*`, `LearnedLimit.*`, `OverflowWatchTest.N2323_*` and `SenderTest.N2323_*`. `FindsThemWithinItsBound*` tries the bound. The first losses show in `Overflows.Open_N2323_*`, and at times in `tests/finds/plane/release_overflows_short_shaper.py --inside`.
+**Test.** `Overflows.N2323_*`, `LearnedLimit.*`, `OverflowWatchTest.N2323_*` and `SenderTest.N2323_*`. `FindsThemWithinItsBound*` tries the bound. The first losses show in `Overflows.N2323_TheFirstSpells*`, and at times in `tests/finds/plane/release_overflows_short_shaper.py --inside`.
+
+**Review of the proof,** by a second model. Accepted for the first losses, for those in flight, and for a hop that drops at random. The arithmetic of the bound holds, and the bets are fair since no wealth bets twice on a symbol.
+A tagger that restarted with no verifier had no proof, and is mended ([N5403](N5403-restarted-tagger-forgets-its-limit.md)).
+
+One part is a choice, and no proof covers it: a queue that first overflows while no verifier runs goes on losing packets until one does. To stop all holds then would end that, and leave every chain's backlog without a clean block after each outage.
+A link can also end a chain's holds for good with some tens of aimed drops. Those are told, and `status` says why.

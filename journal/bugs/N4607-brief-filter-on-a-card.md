@@ -35,3 +35,6 @@ Linux lists a `u32` filter of the other hook too, if both hooks have one at that
 Like U6's `bpf_redirect_peer`, it takes privilege in the tap's own namespace. The manual states it.
 
 **Test.** `CardAuditTest.N4607_*` and `AuditTest.N4607_*`. The four that want a doubt on a card failed without the fix. The expected failure hid no frame in 50 tries once the fix was in. No real card was run.
+
+**Review,** by a second model. Accepted. "All that a tap can read" is a little too much: links have rising ids, so a tap could learn that somebody on the machine made one, though not where. To doubt every card for that would blind it on most hosts.
+The case needs no such proof. Only the server's root can do it, and a server is trusted for its own chains.

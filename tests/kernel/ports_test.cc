@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <fmt/ranges.h>
+#include <gtest/gtest-spi.h>
 #include <linux/if_tun.h>
 #include <sys/ioctl.h>
 
@@ -646,6 +647,18 @@ TEST_F(PortsTest, N4606_AGapLeavesAStoppedGuestAbsentBesideOthers) {
     sink = {};
     expect_no_lapse();
   }
+}
+
+TEST_F(PortsTest, Open_N5401_AStrangerThatShowedItsAddressAbroadExcusesNothingOnceItHasGone) {
+  const io::Descriptor other = new_namespace();
+  put_port();
+  unheard(Gap::kOverflow, [&] {
+    OwnNetwork::run(fmt::format("ip link add name own type veth peer name guest address {}", kGuest));
+    move("own", other);
+  });
+  ASSERT_EQ(state_of(0), pb::PortStates::BLIND);
+  OwnNetwork::run("ip link delete dev guest");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state_of(0), pb::PortStates::ABSENT), "");
 }
 
 // The proof in N4606: this is all that the last test's stranger shows.

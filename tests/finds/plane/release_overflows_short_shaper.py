@@ -7,9 +7,6 @@ between packets, so none need wait there. With --control the chain has `carries 
 With --inside the shaper is in the function's namespace, where the tagger cannot see it.
 """
 
-# Open: N2323 --inside
-# Shows: by timing
-
 import os
 import sys
 import time
