@@ -9,7 +9,8 @@ Class: WRONG
 The machine must stand still, unknown to its kernel, while no verifier reads it, and its host must throw away packets that one of its taps has logged and the next has not.
 
 **Rule.** A machine counts as having stood still unless another machine's clock bears it out. Taps name their machine, and a claim's answer names those that have run the ledger's clock since the checkpoint.
-The taps' own machine is no witness there either. Only where it has the ledger and the new owner too do two of its taps still pass, since no owner there ever had another clock: [N5200](N5200-one-machine-has-every-clock.md).
+The taps' own machine is no witness there either. Only where it has the ledger and the new owner too do two of its taps still pass, since no owner there ever had another clock: [N5450](N5450-one-machine-has-the-ledger-too.md).
+Since [N5200](N5200-one-machine-has-every-clock.md) a one-machine chain is borne out by any replica's clock, so the cost below falls only on chains that restarts have left with one machine.
 
 **The age across an election.** Alone, that rule makes a one-server chain's backlog unknown whenever the server with its verifier and the ledger's leader is lost. So the new leader now stamps how long the ledger's clock stood still.
 

@@ -10,10 +10,23 @@ Packets must leave the machine between two of its taps, and its host must throw 
 
 **Cause.** A verifier compares its taps' clocks with its own, and here they are one.
 
-**Where the ledger is on that machine too, it is a limit.** In one history the machine stands still, and its host throws away what comes back from the function. In the other it runs on, and the function drops the same packets, of a sender that was that much faster.
-Every clock is the machine's, so all readings agree. The second must be `tampered`, or a single server could tell no drop.
+**Rule.** N4663's, for the owner as for its heir: a machine counts as having stood still unless another machine's clock bears it out. For a chain whose taps share a machine, the verifier asks each replica of its group for its machine's clock every second (`ReplicaClocks`).
+If that machine is its own, a step that finds something waits for one more answer, and is thrown away unless some other machine agrees. The readings go into the checkpoint's note, so an heir makes the same comparison.
 
-**Otherwise it can be cured.** `Reporter::take` already sees that the ledger's leader has gained on the verifier, and uses that only for freshness. Such a chain would have to doubt the time of that gain and of each election that was not measured,
-and keep each finding back until a later report has been answered. Not tried. Nor was placing its verifier on another machine, which would need no new rule where there is one.
+| Option | Verdict |
+|---|---|
+| The leader's gain on the verifier, which `Reporter::take` sees | It is blind while the taps' machine leads, which is a third of the time with three servers, and across each election. |
+| Place the verifier elsewhere | Home verifiers are the cheap case, and with three servers an heir may have to be at home. |
+| Hold back each tap's progress until a replica has answered | Every clean verdict would wait too, and each sweep would call the ledger. |
+| Drop the step and replay, as for a lease that has run out | A replay of up to 20 s for each finding. It is kept for when no replica answers. |
+| **Any replica's machine** | It knows nothing of elections, and outlasts the replica's process. It costs such a verifier a connection to each follower, and a call a second to each. On a single server it asks once in 10 minutes, and no finding waits. |
 
-**Test.** `Sleeps.Open_N5200_*`, which is expected to fail.
+**It also ends N4663's cost.** An heir had only the ledger's dating of the checkpoint, which is void if the taps' machine has led, or if the checkpoint took over 0.5 s to be saved. A replica's clock needs neither.
+A single server's crash cost nothing before either: its two taps passed. `bench failover` did lose backlogs when overloaded, since its taps name no machine and so count as one that is not the ledger's.
+With 100,000 flows on seven shared cores a kill and a move changed none of 1.8 million verdicts. With 500,000 on three, verdicts were 18 s late with no fault, and a kill left 341 of 512 chains partly `tap_blind`.
+
+**A wrong guess.** The first test set every clock back while traffic went on, and 32 packets read `inject`. No clock does that: the verifier's own had gone back too, so its doubt ended before times that it had already read. The test now pauses the machine.
+
+**Left.** A chain whose packets are only counted does not yet wait for the replicas (`OneMachine.Open_N5200_*`). A machine that has the ledger too is [N5450](N5450-one-machine-has-the-ledger-too.md).
+
+**Test.** `OneMachine.*`.

@@ -27,7 +27,8 @@ struct MemoryLedger {
 
   std::function<Nanos()> now;
   std::map<ChainId, Chain> chains;
-  bool down = false;  // Calls wait while it is.
+  std::vector<std::string> replicas;  // Whose clocks a verifier may read.
+  bool down = false;                  // Calls wait while it is.
 };
 
 // One verifier's view of a MemoryLedger. Each call takes effect after a delay, and returns after another.
@@ -39,6 +40,7 @@ class MemorySink final : public VerdictSink {
              std::function<void(Result<SavedChain>)> done) override;
   void append(VerdictBatch batch, std::function<void(Status)> done) override;
   void release(ChainId chain) override;
+  std::vector<std::string> replicas(uint32_t /*group*/) const override { return ledger_.replicas; }
 
  private:
   void later(ChainId chain, Runtime::Task task);

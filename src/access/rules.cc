@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/verdict_sink.h"
 #include "control/protocol.h"
 #include "ledger/protocol.h"
 #include "raft/types.h"
@@ -38,6 +39,7 @@ constexpr auto kRules = std::to_array<Rule>({
     {ledger::kReadIncidents,  "read incidents",        kGateway,            kLedger},
     {ledger::kAcknowledge,    "acknowledge incidents", kGateway,            kLedger},
     {ledger::kReadClock,      "ask a leader the time", kLedger,             kLedger},
+    {kReadMachineTime,        "read a replica's clock", kVerifier,          kLedger},
     {control::kSync,          "sync",                  kAnyNode,            kLedger, Rule::kInspected, Rule::kAny},
     {control::kCommand,       "change the cluster",    kGateway | kLedger,  kLedger, Rule::kInspected},
     {control::kTurn,          "queue for a change",    kGateway | kLedger,  kLedger},

@@ -6,9 +6,13 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/runtime.h"
 #include "base/verdict.h"
 
 namespace cw {
+
+// Served by every ledger node. The request is empty, and the answer a pb::MachineTime.
+inline constexpr Method kReadMachineTime = 57;
 
 // A chain's verdicts are one list, and a verdict's sequence number is its place in it, from 0.
 
@@ -56,6 +60,9 @@ class VerdictSink {
 
   // Stops vouching for the chain, and drops the callbacks that are pending for it.
   virtual void release(ChainId chain) = 0;
+
+  // The addresses of the group's ledger nodes. A ledger inside this process has none.
+  virtual std::vector<std::string> replicas(uint32_t /*group*/) const { return {}; }
 };
 
 }  // namespace cw

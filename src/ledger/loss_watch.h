@@ -17,6 +17,7 @@ class LossWatch final : public VerdictSink {
              std::function<void(Result<SavedChain>)> done) override;
   void append(VerdictBatch batch, std::function<void(Status)> done) override;
   void release(ChainId chain) override { sink_.release(chain); }
+  std::vector<std::string> replicas(uint32_t group) const override { return sink_.replicas(group); }
 
   // The chains of which it has found that, and under which assignment.
   const std::map<ChainId, uint64_t>& gone_back() const { return gone_back_; }

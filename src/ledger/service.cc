@@ -1,5 +1,6 @@
 #include "ledger/service.h"
 
+#include "base/verdict_sink.h"
 #include "ledger/acknowledgement.h"
 #include "ledger/command.h"
 #include "ledger/incident_writer.h"
@@ -127,6 +128,12 @@ Service::Service(Runtime& runtime, raft::Host& host, Orders orders, TenantOf ten
     *reading.mutable_steady() = *found->leadership().steady;
     reading.set_clock(found->clock_at(runtime_.now()));
     reply(reading);
+  });
+  runtime_.serve(kReadMachineTime, [this](const std::string& /*request*/, const Runtime::Reply& reply) {
+    pb::MachineTime time;
+    time.set_machine(runtime_.machine());
+    time.set_now(runtime_.now());
+    reply(time.SerializeAsString());
   });
   serve_read(kReadVerdicts, read_verdicts);
   serve_read(kReadFlows, read_flows);

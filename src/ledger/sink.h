@@ -33,6 +33,7 @@ class Sink final : public VerdictSink {
   // A ledger node refuses a batch that is past the limits of write_check.h, some 20,000 clean verdicts.
   void append(VerdictBatch batch, std::function<void(Status)> done) override;
   void release(ChainId chain) override;
+  std::vector<std::string> replicas(uint32_t group) const override { return client_.members(group); }
 
   Stats stats() const;
 

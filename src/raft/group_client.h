@@ -24,6 +24,10 @@ class GroupClient {
 
   // Where to look for the group. One live member is enough, since members name the others.
   void set_members(GroupId group, const Addresses& members);
+  Addresses members(GroupId group) const {
+    const auto route = routes_.find(group);
+    return route != routes_.end() ? route->second.given : Addresses();
+  }
 
   // `reply` runs exactly once, later, with the handler's answer or with any error but kUnavailable; or with
   // kUnavailable at the timeout, or when too many calls are waiting. The request may then have taken effect.

@@ -31,6 +31,7 @@ class TimedSink final : public VerdictSink {
   }
 
   void release(ChainId chain) override { sink_.release(chain); }
+  std::vector<std::string> replicas(uint32_t group) const override { return sink_.replicas(group); }
 
   const DelayCounts& judged() const { return judged_; }
   const DelayCounts& saved() const { return saved_; }

@@ -29,7 +29,7 @@ TEST_F(Access, EachCallIsHeldToTheRolesInTheCallersCertificate) {
                                control::kCommand};
   const std::set<Method> ledgers_own{raft::kDeliverMethod, control::kPresence, control::kRelay,
                                      ledger::kReadClock};
-  const std::set<Method> writes{ledger::kWrite, ledger::kReport};
+  const std::set<Method> writes{ledger::kWrite, ledger::kReport, kReadMachineTime};
   const std::map<std::string, std::vector<std::set<Method>>> refused{
       {"witness-1", {reads, ledgers_own, writes, {raft::kFindLeaderMethod}}},
       {"verifier-1", {reads, ledgers_own}},
