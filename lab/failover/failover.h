@@ -2,6 +2,7 @@
 
 #include "lab/failover/disturbance.h"
 #include "lab/failover/tape_reader.h"
+#include "lab/failover/timeline.h"
 
 namespace cw::lab {
 
@@ -23,6 +24,7 @@ class Failover {
     Nanos disturb_after = 5 * kSecond;
     double tamper = 1e-5;  // The share of packets hit, on one chain in eight.
     size_t log_bytes = size_t{512} << 20;
+    bool timeline = false;
   };
 
   struct Figures {
@@ -41,6 +43,7 @@ class Failover {
     Nanos verdict_gap = 0;  // The longest that some group gave its readers nothing, from the disturbance on.
     Nanos tap_lateness = 0;
     std::map<std::string, double> cpu_seconds;  // By role.
+    std::vector<Timeline::Moment> timeline;
   };
 
   // Founds a cluster and records the logs.

@@ -1,5 +1,7 @@
 #include "lab/failover/tapless_cluster.h"
 
+#include <sstream>
+
 #include "cli/operator_client.h"
 #include "control/agent.h"
 #include "lab/faults/tenant_client.h"
@@ -122,13 +124,22 @@ std::map<std::string, double> TaplessCluster::cpu_seconds() const {
   return meter.end().cpu_seconds;
 }
 
-std::optional<double> TaplessCluster::metric(const std::string& node, const std::string& name) const {
+std::map<std::string, double> TaplessCluster::metrics(const std::string& node) const {
   const node::NodeSettings& settings = *plan_.settings.find(node);
   auto client = http::Client::open({.urls = {"http://" + settings.listen_address(settings.metrics_port)}});
   const auto answer = client ? (*client)->request("GET", "/metrics") : client.error();
-  const size_t line = answer ? answer->body.find('\n' + name + ' ') : std::string::npos;
-  if (line == std::string::npos) return std::nullopt;
-  return std::strtod(&answer->body[line + name.size() + 2], nullptr);
+  std::map<std::string, double> all;
+  std::istringstream lines(answer ? answer->body : "");
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with("chainwitness_"))
+      all[line.substr(0, line.find_first_of("{ "))] += std::strtod(&line[line.rfind(' ') + 1], nullptr);
+  }
+  return all;
+}
+
+std::optional<double> TaplessCluster::metric(const std::string& node, const std::string& name) const {
+  const std::map<std::string, double> all = metrics(node);
+  return all.contains(name) ? std::optional(all.at(name)) : std::nullopt;
 }
 
 }  // namespace cw::lab

@@ -28,7 +28,8 @@ class TaplessCluster {
 
   Status drain(const std::string& node) const { return operate(node, "drain"); }
 
-  // One of a node's metrics, if the node answers.
+  // A node's metrics, each summed over its labels. There are none unless it answers.
+  std::map<std::string, double> metrics(const std::string& node) const;
   std::optional<double> metric(const std::string& node, const std::string& name) const;
 
   // What the processes that are now running have used, by role.
