@@ -23,7 +23,7 @@ What outlasts a lost disk or lost news is in [Knowing an interface again](knowin
 
 ## Birth and death
 
-At birth the tap attaches, fills its map, and reads the link's counter. Zero means no lapse. Otherwise the counter bounds it. We first meant to leave this to the audit, but a tap device's merged frames could hide the surplus, and a port that goes within 0.5 s would never tell it.
+At birth the tap fills its map, attaches, and reads the link's counter. If the program has counted as much, there is no lapse ([N4692](bugs/N4692-a-ports-lost-race-blinds-the-chain.md)). Otherwise the counter bounds it. We first meant to leave this to the audit, but a tap device's merged frames could hide the surplus, and a port that goes within 0.5 s would never tell it.
 The audit still tells the frames that waited in a guest's ring.
 
 The study took a dead port's last counters from `RTM_DELLINK`. As we read veth's driver, it derives its received count from its peer, which is gone by then. So we use no count: a port that was up and never seen is a lapse, and so is one whose filters changed or whose audit was open as it went.

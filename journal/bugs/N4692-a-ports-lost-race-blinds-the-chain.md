@@ -1,15 +1,17 @@
-# N4692: A frame that reaches a new port before its tap does makes about a second of the whole chain `tap_blind`.
+# N4692: A frame that passes a new port while its tap attaches makes seconds of the whole chain `tap_blind`.
 
-Status: open
+Status: fixed
 Class: CAUTIOUS
 
 **Found by.** `bench cloud`.
 
-**How it showed.** Its first version delivered to a migration's new device as soon as that was up. In 20 s with 11 migrations, 30% of all packets read `tap_blind` at an exit, also those of other guests and of the other direction.
-With 0.1 to 0.5 s before the switch uses a device, that was 1.6% of 40 s, all of it at the reload. On cores that other work saturated, taggers lost the same race to guests that spoke after that time.
+**How it showed.** Its first version delivered to a migration's new device as soon as that was up. In 20 s with 11 migrations, 30% of all packets read `tap_blind`.
+With 0.1 to 0.5 s before the switch uses a device, taps still lost the race on a busy machine: 8% of all packets in one run of five minutes.
 
-**Cause, by reading.** `Watcher::tell_births` makes a doubt of the whole side, and bounds it by the bytes, as if one frame of 1,400 bytes were 1,358 merged packets. The doubt names no port, so it falls on every block of its time.
+**Cause.** A program in tcx runs as soon as it is attached, but Linux returns only after a grace period, and a tagger attaches two. The tap filled its map after that, and then doubted every frame that the link had counted.
 
-**Until then.** `port wait` before the guest starts or the switch is bound avoids it.
+**Rule.** The map is filled first, and the program counts from its first frame. There is no lapse if its counts of frames and bytes equal the link's.
 
-**Plan.** Let the doubt carry the port's addresses and direction.
+**What is left** is [N5303](N5303-a-missed-frame-doubts-the-whole-side.md).
+
+**Test.** `PortsTest.N4692_*`, and `bench cloud`.

@@ -26,10 +26,45 @@ constexpr uint16_t kNew = NLM_F_CREATE | NLM_F_EXCL;
 constexpr uint16_t kSortingPriority = 1;
 constexpr uint16_t kQueuesPriority = 2;
 
-// All of a tagger's devices are in one group, by which a later process finds them, and Linux removes them
-// at once.
-uint32_t group_of(const Hooks::Owner& owner) {
-  return owner.filter(0, Direction::kRx).handle >> 2 | 1U << 30;
+// A process's devices are all in one group, by which a later process finds them, and Linux removes them at
+// once. A tagger has several groups, since in a reload two of its processes have devices.
+constexpr uint32_t kGroups = 4;
+
+uint32_t group_of(const Hooks::Owner& owner, uint32_t number) {
+  return (owner.filter(0, Direction::kRx).handle >> 2 | 1U << 30) ^ number;
+}
+
+struct Group {
+  std::set<int> devices;
+  std::string programs;  // The ids that its hub notes.
+};
+
+// Those of this tagger's that have devices.
+std::map<uint32_t, Group> find_groups(const Hooks::Owner& owner) {
+  std::map<uint32_t, Group> groups;
+  const auto note = [&](Bytes link) {
+    const Bytes number = value_in(link.subspan(sizeof(ifinfomsg)), IFLA_GROUP);
+    if (number.empty() || (load<uint32_t>(number.data()) ^ group_of(owner, 0)) >= kGroups) return;
+    Group& group = groups[load<uint32_t>(number.data())];
+    if (!group.devices.insert(load<ifinfomsg>(link.data()).ifi_index).second) return;
+    const Bytes alias = value_in(link.subspan(sizeof(ifinfomsg)), IFLA_IFALIAS);
+    group.programs += std::string(alias.begin(), std::ranges::find(alias, 0)) + ' ';
+  };
+  // A list that keeps changing may lack any of them, but hardly the same each time.
+  constexpr int kMostLists = 8;
+  for (int lists = 0; lists < kMostLists; ++lists) {
+    if (Netlink(RTM_GETLINK, NLM_F_DUMP, ifinfomsg{}).send("list interfaces", note)) break;
+  }
+  return groups;
+}
+
+Result<uint32_t> find_free_group(const Hooks::Owner& owner) {
+  const std::map<uint32_t, Group> taken = find_groups(owner);
+  for (uint32_t number = 0; number < kGroups; ++number) {
+    if (!taken.contains(group_of(owner, number))) return group_of(owner, number);
+  }
+  return fail(Code::kLimit, "cannot make hold devices beside those of {} earlier processes; restart it",
+              kGroups);
 }
 
 void remove_group(uint32_t group) {
@@ -38,14 +73,14 @@ void remove_group(uint32_t group) {
 
 // It is named `prefix` and the first number that is free. `describe` may add attributes.
 Result<int> make_device(
-    const std::string& prefix, const Hooks::Owner& owner, const std::string& kind,
+    const std::string& prefix, uint32_t group, const std::string& kind,
     const std::function<void(Netlink&)>& describe = [](Netlink& /*request*/) {}) {
   for (int number = 0;; ++number) {
     const std::string name = prefix + std::to_string(number);
     if (if_nametoindex(name.c_str()) != 0) continue;
     Netlink request(RTM_NEWLINK, kNew,
                     ifinfomsg{.ifi_flags = IFF_NOARP, .ifi_change = IFF_NOARP | IFF_MULTICAST});
-    request.add(IFLA_IFNAME, name).add_value(IFLA_GROUP, group_of(owner));
+    request.add(IFLA_IFNAME, name).add_value(IFLA_GROUP, group);
     request.open(IFLA_LINKINFO).add(IFLA_INFO_KIND, kind).close();
     describe(request);
     const Status made = request.send("make the tagger's hold device of type " + kind);
@@ -124,9 +159,9 @@ bool is_up(int device) {
 
 // A bridge with no port loses its carrier once it is given an address, as udev gives one to each. Its macvlan
 // devices would then take no frame.
-Status add_dead_end(int bridge, const Hooks::Owner& owner) {
+Status add_dead_end(int bridge, uint32_t group) {
   const Result<int> port =
-      make_device("cwhend", owner, "ifb", [&](Netlink& request) { request.add_value(IFLA_MASTER, bridge); });
+      make_device("cwhend", group, "ifb", [&](Netlink& request) { request.add_value(IFLA_MASTER, bridge); });
   if (!port) return port.error();
   const Status added = Netlink(RTM_NEWQDISC, kNew, tcmsg{.tcm_ifindex = *port, .tcm_parent = TC_H_ROOT})
                            .add(TCA_KIND, "blackhole")
@@ -136,34 +171,26 @@ Status add_dead_end(int bridge, const Hooks::Owner& owner) {
 
 }  // namespace
 
-void HoldQueues::remove_left_by(const Hooks::Owner& owner, Nanos lease) {
-  const uint32_t group = group_of(owner);
-  std::set<int> left;
-  std::stringstream programs;
-  const auto note = [&](Bytes link) {
-    const Bytes its_group = value_in(link.subspan(sizeof(ifinfomsg)), IFLA_GROUP);
-    if (its_group.empty() || load<uint32_t>(its_group.data()) != group) return;
-    if (!left.insert(load<ifinfomsg>(link.data()).ifi_index).second) return;
-    const Bytes alias = value_in(link.subspan(sizeof(ifinfomsg)), IFLA_IFALIAS);
-    programs << std::string(alias.begin(), std::ranges::find(alias, 0)) << ' ';
-  };
-  // A list that keeps changing may lack any of them, but hardly the same each time.
-  constexpr int kMostLists = 8;
-  for (int lists = 0; lists < kMostLists; ++lists) {
-    if (Netlink(RTM_GETLINK, NLM_F_DUMP, ifinfomsg{}).send("list interfaces", note)) break;
-  }
+void HoldQueues::remove_left_by(const Hooks::Owner& owner, Nanos lease, const HoldQueues* own) {
+  std::map<uint32_t, Group> left = find_groups(owner);
+  if (own != nullptr) left.erase(own->group_);
   if (left.empty()) return;
   const Nanos limit = io::monotonic_now() + lease + 10 * kSecond;
   std::this_thread::sleep_for(std::chrono::nanoseconds(lease));
-  while (std::ranges::any_of(left, has_queue) && io::monotonic_now() < limit)
-    std::this_thread::sleep_for(std::chrono::milliseconds(1));
-  for (uint32_t program = 0; programs >> program;) Hooks::remove_from_tcx(program);
-  remove_group(group);
+  for (const auto& [number, group] : left) {
+    while (std::ranges::any_of(group.devices, has_queue) && io::monotonic_now() < limit)
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    std::istringstream programs(group.programs);
+    for (uint32_t program = 0; programs >> program;) Hooks::remove_from_tcx(program);
+    remove_group(number);
+  }
 }
 
 Result<std::unique_ptr<HoldQueues>> HoldQueues::make(const Program& program, const Hooks::Owner& owner,
                                                      bool prods) {
-  std::unique_ptr<HoldQueues> made(new HoldQueues(program, owner));
+  const Result<uint32_t> group = find_free_group(owner);
+  if (!group) return group.error();
+  std::unique_ptr<HoldQueues> made(new HoldQueues(program, owner, *group));
   Status status = made->make_hub();
   if (status) status = made->add(Direction::kRx);
   if (status) status = made->add(Direction::kTx);
@@ -175,14 +202,14 @@ Result<std::unique_ptr<HoldQueues>> HoldQueues::make(const Program& program, con
   return made;
 }
 
-HoldQueues::~HoldQueues() { remove_group(group_of(owner_)); }
+HoldQueues::~HoldQueues() { remove_group(group_); }
 
 // A bridge whose only port is a dead end swallows whatever gets past its filters.
 Status HoldQueues::make_hub() {
-  const Result<int> made = make_device("cwhub", owner_, "bridge");
+  const Result<int> made = make_device("cwhub", group_, "bridge");
   if (!made) return made.error();
   hub_ = *made;
-  if (const Status added = add_dead_end(hub_, owner_); !added) return added;
+  if (const Status added = add_dead_end(hub_, group_); !added) return added;
   // Nothing else would tell a later process which tcx programs were this one's.
   const std::string programs =
       fmt::format("{} {} {}", program_.id("on_rx"), program_.id("on_tx"), program_.id("hold_received"));
@@ -197,10 +224,10 @@ Status HoldQueues::make_hub() {
 // A prod goes from the hub to a macvlan device, whose filter redirects it to an ifb device. That gives it
 // back with a flag for which the filter lets it pass, and so it comes to the hub again.
 Status HoldQueues::make_prod_loop() {
-  const Result<int> entry = make_device("cwhprod", owner_, "macvlan",
+  const Result<int> entry = make_device("cwhprod", group_, "macvlan",
                                         [&](Netlink& request) { request.add_value(IFLA_LINK, hub_); });
   if (!entry) return entry.error();
-  const Result<int> ifb = make_device("cwhprod", owner_, "ifb", describe_ifb);
+  const Result<int> ifb = make_device("cwhprod", group_, "ifb", describe_ifb);
   if (!ifb) return ifb.error();
   prod_loop_ = {*entry, *ifb};
   const TcFilter filter{*entry, Direction::kTx, 1, kSortingPriority};
@@ -233,8 +260,8 @@ Status HoldQueues::add(Direction direction) {
     request.add_value(IFLA_LINK, hub_);
     if (takes_fences) request.add_value(IFLA_ADDRESS, kFenceAddress);
   };
-  const Result<int> made = sent ? make_device("cwhold", owner_, "macvlan", describe_macvlan)
-                                : make_device("cwhold", owner_, "ifb", describe_ifb);
+  const Result<int> made = sent ? make_device("cwhold", group_, "macvlan", describe_macvlan)
+                                : make_device("cwhold", group_, "ifb", describe_ifb);
   if (!made) return made.error();
   const int device = *made;
   Status status = add_bucket(device, queue_limit(sent));

@@ -13,8 +13,8 @@ namespace cw::kernel {
 class HoldQueues {
  public:
   // Waits until those of an earlier process are empty, and removes them and its tcx programs. It must have
-  // stopped renewing its lease, which lasts for `lease`.
-  static void remove_left_by(const Hooks::Owner& owner, Nanos lease);
+  // stopped renewing its lease, which lasts for `lease`. This process's `own`, if it has any, stay.
+  static void remove_left_by(const Hooks::Owner& owner, Nanos lease, const HoldQueues* own = nullptr);
 
   // `program` is programs/gate.bpf.cc. There is a hub at first, and one queue for each direction.
   // `prods` adds the devices that programs/softirqs.h needs.
@@ -36,7 +36,8 @@ class HoldQueues {
   bool work() const;
 
  private:
-  HoldQueues(Program program, Hooks::Owner owner) : program_(std::move(program)), owner_(std::move(owner)) {}
+  HoldQueues(Program program, Hooks::Owner owner, uint32_t group)
+      : program_(std::move(program)), owner_(std::move(owner)), group_(group) {}
 
   Status make_hub();
   Status make_prod_loop();
@@ -46,6 +47,7 @@ class HoldQueues {
 
   Program program_;
   Hooks::Owner owner_;
+  uint32_t group_;
   int hub_ = 0;
   std::array<std::vector<int>, 2> queues_;
   std::vector<int> prod_loop_;  // Its first device has the filter.

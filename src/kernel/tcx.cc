@@ -14,6 +14,7 @@ namespace {
 // Debian 12's headers and libbpf lack tcx. These are its parts of bpf_attr.
 constexpr uint32_t kIngress = 46;
 constexpr uint32_t kEgress = 47;
+constexpr uint32_t kReplace = 1 << 2;          // BPF_F_REPLACE
 constexpr uint32_t kFirst = 1 << 3;            // BPF_F_BEFORE
 constexpr uint32_t kBehind = 1 << 4 | 1 << 5;  // BPF_F_AFTER and BPF_F_ID
 constexpr uint32_t kMostPrograms = 64;
@@ -110,6 +111,11 @@ io::Descriptor Tcx::link(int function, const RunsEarlier& runs_earlier) const {
     return ask(BPF_LINK_CREATE,
                NewLink{at.function, at.interface, at.hook, at.flags, at.behind, at.revision});
   }));
+}
+
+bool Tcx::replace(int former, int function) const {
+  return ask(BPF_PROG_ATTACH, Change{static_cast<uint32_t>(interface), function, hook_of(*this), kReplace,
+                                     static_cast<uint32_t>(former)}) == 0;
 }
 
 // To open another's program takes CAP_SYS_ADMIN, so it is named by its place.

@@ -35,6 +35,9 @@ struct Tcx {
   bool attach(int function, const RunsEarlier& runs_earlier) const;
   io::Descriptor link(int function, const RunsEarlier& runs_earlier) const;
 
+  // Puts a function in the place of one that attach() put there, in one step. Both are descriptors.
+  bool replace(int former, int function) const;
+
   // Undoes attach(), in any process. It does nothing if the program is not there.
   void detach(uint32_t program) const;
 };

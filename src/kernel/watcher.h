@@ -70,12 +70,17 @@ class Watcher {
   // A tagger's, once its program is loaded; otherwise null.
   Gates* gates() const { return loaded_ ? loaded_->gates.get() : nullptr; }
 
-  // A witness or an exit hands its points to the next process in three steps. Each frame is then in just one
-  // of the two rings. The last two steps return the chains for which that is sure, and whose frames the two
-  // have in order. The first needs an audit that has just passed, and only the last may follow it.
+  // A tap hands its points to the next process in these four steps, by turns. Each frame is then in just one
+  // of the two rings. The third returns the chains that the old one has watched whole, each with a text that
+  // names its ports there. The last returns those of them that the new one has, too. The first needs an audit
+  // that has just passed, and only the third may follow it.
+  using WholeChains = std::map<ChainId, std::string>;
   std::vector<Hooks::Attachment> give_up();
-  std::set<ChainId> take_over(std::vector<Hooks::Attachment> attachments);
-  std::set<ChainId> drain_last(Sink& sink);
+  void take_over(std::vector<Hooks::Attachment> attachments);
+  WholeChains drain_last(Sink& sink);
+  std::set<ChainId> inherit(const WholeChains& chains);
+
+  void hurry_audit() const;
 
   // What recall() changes takes effect at the next drain.
   void recall(const pb::SavedBindings& kept) { bindings_.recall(kept); }
@@ -128,7 +133,7 @@ class Watcher {
   // Sides that have just got a hook, whose interface may have passed frames already.
   struct Births {
     std::set<std::pair<Hooks::Hook, SideId>> sides;
-    std::set<Hooks::Hook> new_hooks;
+    std::map<Hooks::Hook, SideId> new_hooks;  // With the side whose points the program had from the start.
   };
 
   struct Loaded {
@@ -158,6 +163,7 @@ class Watcher {
   std::vector<Spot> spots_on(const Hooks::Hook& hook) const;
   std::map<SideId, Spot> holders_at(int interface, Point::Direction direction) const;
   void leave_hook(int interface, Point::Direction direction) const;
+  void let_go(ChainId chain, int interface) const;
   std::vector<Spot> overlapping(const Spot& spot) const;
   void settle_around(const Spot& spot, Nanos since);
   void settle(const Spot& spot, Nanos since);
@@ -168,10 +174,11 @@ class Watcher {
   Status check(SideId id) const;
   void note_unwatched(SideId id, Nanos since, const Error& why);
   void hear_changes(Nanos reordered_since);
-  void rebind(const LinkNews& news, Nanos since);
+  Births rebind(const LinkNews& news, Nanos since);
   void note_departure(SideId id, int interface, const LinkNews& news, Nanos since);
   void resettle(const std::vector<Hooks::Hook>& off, Nanos since);
-  std::set<ChainId> whole_chains() const;
+  bool is_whole(ChainId id) const;
+  std::string ports_of(ChainId id) const;
   void hear_audit(const Auditor::News& news, Sink& sink);
   void tell_unwatched(Sink& sink);
 

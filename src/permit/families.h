@@ -52,6 +52,8 @@ class Families {
   void prolong(uint64_t key, const Header& packet, Nanos time);
   void release(Family& family);  // A member is no longer inside.
 
+  void keep(auto& snapshot) { snapshot(founded_, table_); }
+
  private:
   Nanos longest_stay_;
   uint64_t founded_ = 0;

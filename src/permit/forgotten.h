@@ -63,6 +63,11 @@ class Forgotten {
   enum class Answers : uint8_t { kNo, kMaybe, kSurely };
   Answers take_answered(const Keyed& left, const Translations::Way* way, Nanos time);
 
+  void keep(auto& snapshot) {
+    snapshot(allowed_, traces_, first_, first_with_data_, data_bytes_, index_, unjoined_, overdue_,
+             short_quotes_, unquoted_, lost_until_, untraced_);
+  }
+
  private:
   struct Trace {
     Header header;
@@ -83,6 +88,11 @@ class Forgotten {
     // If the function may reject it. The oldest lose their data past kMostDataBytes.
     Quotable quotable;
     std::vector<uint8_t> data;
+
+    void keep(auto& snapshot) {
+      snapshot(header, contents, connection, edits, quoted, digest, family, time, has_way, is_first_fragment,
+               taken, answers, scrubbable, quotable, data);
+    }
   };
 
   // First fragments with one connection and id. A function may say much later that the rest never came.

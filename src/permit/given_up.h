@@ -24,6 +24,8 @@ class GivenUp {
   // For a packet that may: how many of them it stands for. It is 0 once their bytes are spent.
   uint32_t take_bytes(const Keyed& left, Nanos now);
 
+  void keep(auto& snapshot) { snapshot(may_translate_, marks_, totals_); }
+
  private:
   struct Total {
     uint64_t bytes = 0;

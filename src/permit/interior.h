@@ -105,6 +105,19 @@ class Interior {
   // Frees what has left, or entered kMemory before `time`. leave() does this too.
   void forget(Nanos time);
 
+  // As base/snapshot.h has it. The callbacks of its settings are not kept.
+  void keep(auto& snapshot) {
+    held_.tidy();
+    snapshot(hash_, settings_.allowed, settings_.most_bytes, settings_.began, settings_.segments_free);
+    settings_.earlier.resize(snapshot.length(settings_.earlier.size()));
+    for (std::shared_ptr<const Translations>& table : settings_.earlier) {
+      if (snapshot.kReads) table = std::make_shared<Translations>(hash_);
+      snapshot(const_cast<Translations&>(*table));
+    }
+    snapshot(earlier_until_, stalled_until_, translations_, families_, lookalike_ends_, held_, forgotten_,
+             given_up_, spent_, maybe_spent_, mistaken_, unplaced_, unproven_, datagrams_, begun_);
+  }
+
  private:
   using By = HeldPackets::By;
   using Way = Translations::Way;
@@ -235,7 +248,7 @@ class Interior {
 
   KeyedHash hash_;
   Settings settings_;
-  const Nanos earlier_until_ = settings_.began + Translations::kTcpMemory;
+  Nanos earlier_until_ = settings_.began + Translations::kTcpMemory;
   Nanos stalled_until_ = kLongAgo;
   const std::shared_ptr<Translations> table_ = std::make_shared<Translations>(hash_, allows(kFlush));
   Translations& translations_ = *table_;

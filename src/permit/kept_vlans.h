@@ -40,6 +40,8 @@ class KeptVlans {
   // The same for one that surely entered there, which teaches the function's choice.
   bool admit(const Place& entry, const Leaving& left);
 
+  void keep(auto& snapshot) { snapshot(choices_); }
+
  private:
   struct Choice {
     uint64_t vlans = 0;

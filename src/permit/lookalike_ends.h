@@ -18,6 +18,8 @@ class LookalikeEnds {
   // Whether some member of `family` may leave as this connection.
   bool admit(const Family& family, uint64_t contents, uint64_t connection, Nanos time);
 
+  void keep(auto& snapshot) { snapshot(entered_, left_); }
+
  private:
   static constexpr size_t kMostConnections = 1 << 16;
   static constexpr Nanos kLongestStay = 4 * kSecond;
@@ -38,6 +40,8 @@ class LookalikeEnds {
     Seen* note(uint64_t contents, uint64_t connection, Nanos now);
     uint32_t count(uint64_t contents) const { return counts_.contains(contents) ? counts_.at(contents) : 0; }
     bool lacks_some(Nanos now) const { return now <= full_at_ + memory_; }
+
+    void keep(auto& snapshot) { snapshot(full_at_, seen_, counts_, order_); }
 
    private:
     Nanos memory_;

@@ -44,6 +44,8 @@ class Marks {
     while (!spans_.empty() && spans_.begin()->first < now) spans_.erase(spans_.begin());
   }
 
+  void keep(auto& snapshot) { snapshot(spans_); }
+
  private:
   Nanos memory_;
   std::map<Nanos, boost::unordered_flat_map<uint64_t, uint32_t>> spans_;  // By when they end.

@@ -35,6 +35,8 @@ class PushedOut {
 
   void expire(Nanos now) { marks_.expire(now); }
 
+  void keep(auto& snapshot) { snapshot(marks_, unmarked_until_); }
+
  private:
   Nanos memory_;
   const KeyedHash& hash_;

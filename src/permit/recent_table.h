@@ -46,6 +46,8 @@ class RecentTable {
     older_.erase(key);
   }
 
+  void keep(auto& snapshot) { snapshot(recent_, older_, recent_since_); }
+
  private:
   Nanos memory_;
   boost::unordered_flat_map<uint64_t, T> recent_;

@@ -28,6 +28,7 @@ struct Scrubbable {
   bool may_become(const Scrubbable& left, uint8_t family, uint32_t size) const;
 
   bool operator==(const Scrubbable&) const = default;
+  void keep(auto& snapshot) { snapshot(flags, number, options); }
 
   uint16_t flags = 0;            // TCP's twelve in their own places, and IPv4's above them.
   uint16_t number = 0;           // The urgent pointer, or a ping's code.

@@ -21,6 +21,8 @@ class FlagsWatch {
            (flags == 0 && entered_.find(entered) == nullptr);
   }
 
+  void keep(auto& snapshot) { snapshot(entered_); }
+
  private:
   static constexpr Nanos kKept = 34 * kSecond;  // A function that may drop can hold a packet so long.
 

@@ -50,6 +50,7 @@ void Log::continue_from(const LogStart& start) {
   start_.settings_version = start.settings_version;
   start_.instances_version = std::max(start_.instances_version, start.instances_version);
   start_.since = start.since;
+  start_.blocks = start.blocks;
   first_run_ = first_detailed_ = start.run;
 }
 

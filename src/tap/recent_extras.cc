@@ -24,7 +24,6 @@ bool RecentExtras::has_trailer_of_any(Bytes frame) const {
 uint64_t RecentExtras::key_of_chatter(Bytes frame) const { return hash_(packet::parse(frame)); }
 
 void RecentExtras::add(uint64_t key, Nanos time) {
-  last_added_ = time;
   entered_.put(key, time, time, [&](Nanos entered) { pushed_out_ = std::max(pushed_out_, entered); });
 }
 

@@ -24,7 +24,7 @@ class RecentExtras {
   void add_chatter(Bytes frame, Nanos time) { add(key_of_chatter(frame), time); }
   Entered has_chatter(Bytes frame, Nanos time) const { return has(key_of_chatter(frame), time, kMemory); }
 
-  bool may_be_inside(Nanos now) const { return now <= last_added_ + kLongestHold; }
+  void keep(auto& snapshot) { snapshot(hash_, entered_, trailers_, pushed_out_); }
 
  private:
   static constexpr Nanos kLongestHold = 6 * kSecond;  // Twice that of a function which may not drop.
@@ -37,8 +37,7 @@ class RecentExtras {
   packet::KeyedHash hash_;
   packet::RecentTable<Nanos> entered_{kMemory};
   packet::RecentTable<Nanos> trailers_{kLongestHold};  // Without their packets.
-  Nanos last_added_ = kLongAgo;
-  Nanos pushed_out_ = kLongAgo;  // When the latest entered for which there was no room.
+  Nanos pushed_out_ = kLongAgo;                        // When the latest entered for which there was no room.
 };
 
 }  // namespace cw::tap

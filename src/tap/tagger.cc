@@ -20,12 +20,14 @@ TaggedChain& Tagger::open(const pb::Chain& settings, LogId log) {
   return *entry.chain;
 }
 
-void Tagger::close(TaggedChain& chain, Nanos now) {
+Numbering Tagger::close(TaggedChain& chain, Nanos now) {
   assert(!chain.holds_packets());
   chain.finish(now);
+  const Numbering next = chain.flows_.numbering();
   const auto entry = chains_.find(chain.id());
   timers_.erase({entry->second.timer, chain.id()});
   chains_.erase(entry);
+  return next;
 }
 
 void Tagger::count_held(TaggedChain& chain) {

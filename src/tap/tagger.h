@@ -42,7 +42,7 @@ class Tagger {
   void release_chain(TaggedChain& chain, std::vector<Ticket>& due);
 
   // Closes the chain's open blocks in a last round, and forgets the chain.
-  void close(TaggedChain& chain, Nanos now);
+  Numbering close(TaggedChain& chain, Nanos now);
 
   // A packet that is not held may leave now. Otherwise release() gives back `ticket`, within max_delay of the
   // time at which it came.

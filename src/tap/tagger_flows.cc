@@ -1,6 +1,7 @@
 #include "tap/tagger_flows.h"
 
 #include <algorithm>
+#include <cassert>
 
 #include "tap/service_print.h"
 
@@ -20,6 +21,14 @@ constexpr size_t kPrefetchLead = 48;  // Packets whose flows are being fetched.
 
 Flows::Flows(TaggerShared& shared, const pb::Chain& settings, LogId log)
     : shared_(shared), policy_(settings.flows()), log_(log), keys_(settings) {}
+
+void Flows::continue_log(LogId log, const Numbering& from) {
+  assert(next_number_ == 0 && pool_.packets == 0 && size() == 0);
+  log_ = log;
+  next_flow_ = from.flow;
+  next_number_ = from.block;
+  pool_.number = from.pool_block;
+}
 
 void Flows::Block::add(const Sighting& packet) {
   if (packets == 0) first = packet.time;

@@ -24,6 +24,13 @@ inline constexpr size_t kMostConnectionFlows = 1 << 20;
 // The most flows that one step closes or forgets, which bounds how long packets wait for it.
 inline constexpr size_t kFlowsPerPart = 1024;
 
+// The numbers that a log gives next.
+struct Numbering {
+  uint64_t flow = 0;
+  uint64_t block = 0;  // In the whole log.
+  uint64_t pool_block = 0;
+};
+
 // One chain's flows and their open blocks, under its flow policy.
 class Flows {
  public:
@@ -59,6 +66,10 @@ class Flows {
 
   // Forgets one part's worth of flows. Returns true once all memory is freed. No block may be open.
   bool forget_part();
+
+  // With no block open, the first says where another may go on. The second needs no packet to have come.
+  Numbering numbering() const { return {next_flow_, next_number_, pool_.number}; }
+  void continue_log(LogId log, const Numbering& from);
 
   uint32_t pooled_packets() const { return pool_.packets; }
   const timing::Keys& keys() const { return keys_; }

@@ -1,5 +1,5 @@
-// How a tap's logs pass to the node's next process. They go as the answer to a pull that asked for
-// everything.
+// How a tap's logs pass to the node's next process. Each chain's memory goes first, and then the answer to a
+// pull that asked for everything.
 #include "tap/tap.h"
 
 namespace cw::tap {
@@ -10,8 +10,9 @@ void save(const Log& log, std::optional<Nanos> through, PullAnswer& saved) {
   News& news = saved.news.emplace_back(News{log.key(), log.start_at(log.oldest_run()), {}, through});
   news.start->continues = log.is_seamless();
   for (uint64_t run = log.oldest_run(); run < log.open_run(); ++run) {
-    news.runs.push_back(log.read(run));
-    saved.evidence.push_back(log.answer({log.key(), log.id(), run}));
+    const std::optional<Round>& round = news.runs.emplace_back(log.read_live(run)).manifest.round;
+    Evidence& evidence = saved.evidence.emplace_back(log.answer({log.key(), log.id(), run}));
+    if (round) evidence.sums = log.answer({log.key(), log.id(), run, 0, /*shares=*/true}).sums;
   }
 }
 
@@ -25,12 +26,13 @@ struct SavedLog {
     PackedPackets packets;
     for (size_t index = 0; Run & run : news->runs) {
       packets.clear();
+      if (run.manifest.round) run.manifest.round->shares = evidence[index].sums;
       for (const auto& [sighting, connection, former] : evidence[index++].details) {
         packets.add(sighting, connection);
         if (former) packets.add_former(*former);
       }
       run.sightings.clear();
-      log.restore(run, packets, run.sum);
+      log.restore(run, packets, run.contents.value_or(run.sum));
     }
   }
 };
@@ -52,8 +54,12 @@ std::map<LogKey, std::vector<SavedLog>> logs_in(PullAnswer& saved) {
 std::string Tap::save_logs(const std::set<ChainId>& chains, Nanos now) {
   PullAnswer saved{.boot = logs_.boot(), .now = now};
   LapseLog::Position lapses;
+  std::string bytes;
+  Writer out(bytes);
   for (const auto& [id, logs] : logs_.by_chain()) {
-    if (!chains.contains(id) || remembers(*find(id), now)) continue;
+    if (!chains.contains(id)) continue;
+    out.varint(id);
+    out.text(save_memory(*find(id)));
     lapses.follow(id);
     for (Log* log : logs) {
       for (const Logs::Retired& earlier : logs_.retired(log->key()))
@@ -63,11 +69,16 @@ std::string Tap::save_logs(const std::set<ChainId>& chains, Nanos now) {
     }
   }
   saved.lapses = logs_.lapses().read(lapses);
-  return encode(saved);
+  out.varint(0);
+  return bytes + encode(saved);
 }
 
-size_t Tap::continue_logs(std::string_view saved, const std::set<ChainId>& chains, Nanos attached) {
-  Result<PullAnswer> answer = decode_pull_answer(saved);
+std::set<ChainId> Tap::continue_logs(std::string_view saved, const std::set<ChainId>& chains,
+                                     Nanos attached) {
+  Reader in(saved);
+  std::map<ChainId, std::string_view> memories;
+  while (const auto id = static_cast<ChainId>(in.varint())) memories[id] = in.text();
+  Result<PullAnswer> answer = decode_pull_answer(in.take(in.left()));
   if (!answer) answer = PullAnswer();
   const std::map<LogKey, std::vector<SavedLog>> saved_logs = logs_in(*answer);
   const auto was_saved = [&](const Log* log) {
@@ -77,7 +88,9 @@ size_t Tap::continue_logs(std::string_view saved, const std::set<ChainId>& chain
   };
   std::set<ChainId> whole;
   for (const auto& [id, logs] : logs_.by_chain()) {
-    if (chains.contains(id) && std::ranges::all_of(logs, was_saved)) whole.insert(id);
+    if (chains.contains(id) && std::ranges::all_of(logs, was_saved) &&
+        restore_memory(*find(id), memories[id], saved_logs.at(logs.front()->key()).back().news->start->log))
+      whole.insert(id);
     for (Log* log : logs) {
       if (whole.contains(id)) {
         for (const SavedLog& each : saved_logs.at(log->key()))
@@ -88,12 +101,12 @@ size_t Tap::continue_logs(std::string_view saved, const std::set<ChainId>& chain
       }
     }
   }
-  if (whole.empty()) return 0;
+  if (whole.empty()) return whole;
   logs_.continue_boot(answer->boot, attached);
   for (const Lapse& lapse : answer->lapses) {
     if (lapse.chain == 0 || whole.contains(lapse.chain)) add_lapse(lapse);
   }
-  return whole.size();
+  return whole;
 }
 
 }  // namespace cw::tap

@@ -45,6 +45,16 @@ class Witness {
         {{kTrailer, kLongAgo}, {kLinkTalk, kLongAgo}, {kRetag, kLongAgo}}};
     uint64_t unlogged = 0;  // As many as the ties have been told of.
     Nanos suspected_until = kLongAgo;
+
+    // For the node's next process, as base/snapshot.h has it. That gives `ties` the chain's key.
+    void keep(auto& snapshot) {
+      snapshot(allowed, has_passed, holds_until, unlogged, suspected_until);
+      snapshot.optional(ties, Key(), Permissions{0}, kLongAgo);
+      snapshot.optional(unselected, Key(), Permissions{0}, kLongAgo);
+      snapshot.optional(vlans, kLongAgo, false);
+      snapshot.optional(flags);
+      snapshot.optional(extras, Key());
+    }
   };
 
   // Begins the two logs, and ends them when it is destroyed. `logs` and `known` must outlive it. That is new,
@@ -67,11 +77,6 @@ class Witness {
   // As for a Log, before a packet enters or leaves.
   void prefetch_state(Side side) const;
   void prefetch_end(Side side) const;
-
-  // Whether what leaves the function from now on may be logged otherwise for what has entered so far.
-  bool remembers(Nanos now) const {
-    return needs_ties() || (known_.extras && known_.extras->may_be_inside(now));
-  }
 
   // Whether it still knows the packets inside its function when that goes from the one permissions to the
   // other.

@@ -1,5 +1,7 @@
 #include "tap/witness_tap.h"
 
+#include "base/snapshot.h"
+
 namespace cw::tap {
 
 struct WitnessTap::WitnessChain : Chain {
@@ -81,8 +83,16 @@ void WitnessTap::see_unselected(Chain& chain, Side side, const Arrival& arrival,
                                                            packet, arrival.time);
 }
 
-bool WitnessTap::remembers(const Chain& chain, Nanos now) const {
-  return static_cast<const WitnessChain&>(chain).witness.remembers(now);
+std::string WitnessTap::save_memory(Chain& chain) {
+  return snapshot_of(static_cast<WitnessChain&>(chain).known);
+}
+
+bool WitnessTap::restore_memory(Chain& chain, std::string_view saved, LogId /*log*/) {
+  Witness::Knowledge known;
+  if (!restore_from(saved, known)) return false;
+  if (known.ties) known.ties->change_key(chain.key);
+  static_cast<WitnessChain&>(chain).known = std::move(known);
+  return true;
 }
 
 }  // namespace cw::tap

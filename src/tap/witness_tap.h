@@ -21,7 +21,8 @@ class WitnessTap : public Tap {
   void hand_over(Chain& chain) override;
   void see_unselected(Chain& chain, Side side, const Arrival& arrival,
                       const packet::Digested& packet) override;
-  bool remembers(const Chain& chain, Nanos now) const override;
+  std::string save_memory(Chain& chain) override;
+  bool restore_memory(Chain& chain, std::string_view saved, LogId log) override;
 
   Witness::Knowledge handed_over_;  // Until the begin() that follows.
 };

@@ -40,6 +40,9 @@ class WitnessTies {
   void stalled_until(Nanos time) { interior_.stalled_until(time); }
   Tied leave(Bytes frame, const packet::Digested& packet, Nanos time);
 
+  // Call change_key() after reading it.
+  void keep(auto& snapshot) { snapshot(digester_, interior_); }
+
  private:
   packet::Digester digester_;  // Knows packets through every change of the chain's key.
   packet::FieldCode code_;

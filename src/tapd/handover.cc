@@ -9,13 +9,15 @@ using Attachment = kernel::Hooks::Attachment;
 
 constexpr const char* kSocketName = "handover";
 constexpr Nanos kLongestWait = 30 * kSecond;
+constexpr Nanos kDrainEvery = 20 * kMillisecond;  // A tagger's gates need their schedules.
 
 // Returns whether the socket can be read by then.
 bool drain_until_readable(TapPump& pump, const io::LocalSocket& socket, Nanos deadline) {
   std::vector<int> fds = pump.fds();
   fds.insert(fds.begin(), socket.fd());
   while (io::monotonic_now() < deadline) {
-    if ((io::wait_readable(fds, pump.drain_ring() ? deadline : 0) & 1) != 0) return true;
+    const Nanos until = pump.drain_ring() ? io::monotonic_now() + kDrainEvery : 0;
+    if ((io::wait_readable(fds, until) & 1) != 0) return true;
   }
   return false;
 }
@@ -30,7 +32,7 @@ void hand_over(io::LocalSocket listener, std::unique_ptr<TapPump> pump) {
     Writer out(bytes);
     out.varint(attachment.hook);
     out.varint(attachment.program);
-    if (!successor->send(bytes, attachment.link.get())) return;
+    if (!successor->send(bytes, attachment.in_tcx.get())) return;
   }
   if (successor->send("") && successor->receive()) successor->send(pump->save_logs());
 }

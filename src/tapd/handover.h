@@ -5,11 +5,12 @@
 #include "os/local_socket.h"
 #include "tapd/tap_pump.h"
 
-// How a witness or an exit in the kernel passes from one process to the next, with no gap in its logs.
+// How a tap in the kernel passes from one process to the next, with no gap in its logs.
 //
-// The successor loads its program, and says so. The predecessor names its attachments, in which the successor
-// replaces the program, and says so again. The predecessor then reads its ring to the end and sends its logs.
-// If either fails at any step, it is an ordinary restart.
+// The successor loads its program, and says so. The predecessor stops logging and holding, and names its
+// attachments. The successor replaces the program in each, and says so again. The predecessor then sends its
+// logs, what it remembers, and the rest of its ring (tapd/overlap.h). If either fails at any step, it is an
+// ordinary restart.
 namespace cw::node {
 
 // Reads the pump's ring until a successor has taken over, or a few seconds have passed.

@@ -688,6 +688,23 @@ TEST_F(PortsTest, ANewPortsLapseIsBoundedByItsCounters) {
   EXPECT_EQ(watcher->stats().trouble, "");
 }
 
+// Linux may take long to return from attaching a program, and the guest speaks meanwhile.
+TEST_F(PortsTest, N4692_OnlyAFrameFromBeforeTheProgramRanIsMissed) {
+  const Program program = *Program::load("watch");
+  for (const bool is_early : {false, true}) {
+    boot(kGuest);
+    const auto hooks =
+        std::move(*Hooks::open(program, {.name = "other", .priority = 2, .adds_clsact = true}));
+    const Hooks::Hook hook{static_cast<int>(if_nametoindex("vm")), Point::Direction::kTx};
+    hooks->add(hook);
+    if (is_early) send(numbered_frame(1), {}, "vm");
+    ASSERT_THAT(hooks->attach_added(), IsEmpty());
+    send(numbered_frame(2), {}, "vm");
+    EXPECT_EQ(hooks->begin_at_birth(hook), !is_early);
+    stop();
+  }
+}
+
 TEST_F(PortsTest, FramesThatWaitedForANewGuestAreALapseWhenItReadsThem) {
   put_port();
   const io::Descriptor guest(open("/dev/net/tun", O_RDWR | O_CLOEXEC));

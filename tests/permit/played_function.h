@@ -1,7 +1,9 @@
 #pragma once
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "base/snapshot.h"
 #include "lab/traffic/random.h"
 #include "lab/traffic/rewrite.h"
 #include "permit/interior.h"
@@ -67,18 +69,56 @@ inline std::vector<Frame> fragments(const Connection& ends, size_t piece, uint16
   return lab::build_fragments({.connection = ends, .payload = stream(0, 4000), .ip_id = id}, piece);
 }
 
+// All that a tie says.
+inline std::string text_of(const Interior::Tie& tie) {
+  std::string text = fmt::format("kind {} lacks {} hint {} for {} doubt {} family {} like {} rejected {} {}",
+                                 static_cast<int>(tie.kind), tie.lacks, tie.hint, tie.stands_for,
+                                 tie.stays_in_doubt, tie.family, tie.like != nullptr ? tie.like->digest : 0,
+                                 tie.rejected != nullptr ? tie.rejected->digest : 0, tie.surely_rejected);
+  for (const auto* list : {&tie.entered, &tie.unfinished}) {
+    text += ';';
+    for (const Interior::Packet* each : *list)
+      text += fmt::format(" {} {} {} {} {}", each->identity.digest, each->time, each->family, each->altered,
+                          each->doubtful);
+  }
+  return text;
+}
+
+// In every test, an Interior that is restored from a snapshot must take the next step as the first one does.
 struct Function {
   explicit Function(Permissions allowed) : Function(Interior::Settings{.allowed = allowed}) {}
-  explicit Function(Interior::Settings settings) : interior(Digester(Key{}), std::move(settings)) {}
+  explicit Function(Interior::Settings settings)
+      : callbacks{.is_gone = settings.is_gone, .timing_of = settings.timing_of},
+        interior(Digester(Key{}), std::move(settings)) {}
+
+  // Null for most steps of a long test.
+  std::unique_ptr<Interior> successor() {
+    if (++steps > 200 && !std::has_single_bit(steps)) return nullptr;
+    auto restored = std::make_unique<Interior>(Digester(Key{}.derive("another")), callbacks);
+    EXPECT_TRUE(restore_from(snapshot_of(interior), *restored));
+    return restored;
+  }
 
   Digest enter(const Frame& frame, Permissions denied = 0) {
     const auto copy = std::make_shared<Frame>(frame);
     const Digested packet = digester.digest(frame);
-    interior.forget(now);
-    return interior.enter({copy, parse(*copy), packet.digest, packet, now, denied});
+    const auto step = [&](Interior& into) {
+      into.forget(now);
+      return into.enter({copy, parse(*copy), packet.digest, packet, now, denied});
+    };
+    const std::unique_ptr<Interior> next = successor();
+    const Digest family = step(interior);
+    EXPECT_EQ(next ? step(*next) : family, family);
+    return family;
   }
   Interior::Tie leave(const Frame& frame) {
-    return interior.leave(parse(frame), digester.digest(frame).digest, now);
+    const auto step = [&](Interior& from) {
+      return from.leave(parse(frame), digester.digest(frame).digest, now);
+    };
+    const std::unique_ptr<Interior> next = successor();
+    Interior::Tie tie = step(interior);
+    EXPECT_TRUE(!next || text_of(step(*next)) == text_of(tie)) << text_of(tie);
+    return tie;
   }
   Interior::Tie pass(const Frame& in, const Frame& out) {
     enter(in);
@@ -100,6 +140,8 @@ struct Function {
   }
 
   Digester digester{Key{}};
+  Interior::Settings callbacks;
+  size_t steps = 0;
   Interior interior;
   Nanos now = kSecond;
 };

@@ -64,7 +64,7 @@ TEST_F(AWitness, N2004_HandsItsEarlierLogsToItsNextProcess) {
   ASSERT_TRUE(tap->set_chain(chain, kSecond));
   const std::string saved = tap->save_logs({chain.id()}, 2 * kSecond);
   tap = start(2, 2 * kSecond);
-  ASSERT_EQ(tap->continue_logs(saved, {chain.id()}, 2 * kSecond), 1);
+  ASSERT_EQ(tap->continue_logs(saved, {chain.id()}, 2 * kSecond).size(), 1);
   EXPECT_EQ(
       next_start({{.key = {chain.id()}, .settings_version = first}}).value_or(LogStart()).settings_version,
       first);
@@ -79,7 +79,7 @@ TEST_F(AWitness, N3203_HandsOnTheLogOfAChainThatWaitsForItsLastVerdicts) {
   const std::string saved = tap->save_logs({chain.id()}, 9 * kSecond);
   tap = start(2, 9 * kSecond);
   pulls = 0;
-  ASSERT_EQ(tap->continue_logs(saved, {chain.id()}, 9 * kSecond), 1);
+  ASSERT_EQ(tap->continue_logs(saved, {chain.id()}, 9 * kSecond).size(), 1);
   EXPECT_EQ(next_start({from_start}).value_or(LogStart()).log, log);
 }
 
@@ -132,7 +132,7 @@ TEST_F(AWitness, N2404_HandsOnBothNamesOfEachPacketAfterANewKey) {
 
   const std::string saved = tap->save_logs({chain.id()}, 3 * kSecond);
   tap = start(2, 3 * kSecond);
-  ASSERT_EQ(tap->continue_logs(saved, {chain.id()}, 3 * kSecond), 1);
+  ASSERT_EQ(tap->continue_logs(saved, {chain.id()}, 3 * kSecond).size(), 1);
   const LogId log =
       next_start({{.key = {chain.id()}, .settings_version = chain.version()}}).value_or(LogStart()).log;
   const Result<PullAnswer> answer = tap->pull(
