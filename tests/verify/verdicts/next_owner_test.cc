@@ -55,6 +55,21 @@ TEST_P(NextOwner, ThoseThatAreNotListedHideNoReplay) {
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, NextOwner, testing::Values(7000, 10'000, 13'500));
 
+TEST(NewOwner, N4691_IsBehindOnlyOnceItHasHadTheChainForThatLong) {
+  for (const bool is_cut_off : {false, true}) {
+    PlayedChain chain(1, {}, [](pb::Chain& settings) { settings.set_added_at(1); });
+    chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, 10 * kMillisecond, 8 * kSecond);
+    if (is_cut_off) chain.tap(PlayedChain::kExit).kill();
+    chain.verifier->restart();
+    Nanos worst = 0;
+    for (int step = 0; step < 300; ++step) {
+      chain.world.run_for(10 * kMillisecond);
+      worst = std::max(worst, chain.verifier->program<SimVerifier>()->service.stats().max_lag);
+    }
+    EXPECT_EQ(worst > 2 * kSecond, is_cut_off) << worst;
+  }
+}
+
 // The one finding may be about any of the packets that the exit lost, which are too many for a checkpoint.
 TEST(Overflow, WithOneDropInItHidesNoLaterInjectionUnderANewOwner) {
   PlayedChain chain;
