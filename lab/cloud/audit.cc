@@ -67,7 +67,7 @@ class Pairing {
 
   void pair(std::ranges::subrange<std::deque<Claim>::iterator> claims) {
     std::ranges::stable_partition(claims, [](const Claim& claim) { return claim.finding->switched; });
-    for (Claim& claim : claims) take(claim, stated(claim), 0);
+    for (Claim& claim : claims) take(claim, stated(claim), kStamping);
     for (Claim& claim : claims) take_as_two(claim);
     for (Claim& claim : claims) take(claim, stated(claim), kDating);
     for (Claim& claim : claims) {
@@ -180,7 +180,7 @@ class Auditor {
   // it.
   void take(const CriticalIncident& incident) {
     bool has_deed = false;
-    uint64_t needless = 0;
+    std::vector<const Harm*> needless;
     for (size_t i = 0; i < truth_.harms.size(); ++i) {
       const Harm& harm = truth_.harms[i];
       const Pairing::Claim* claim = pairing_.claim_on(i);
@@ -192,12 +192,12 @@ class Auditor {
           std::ranges::none_of(incident.findings, gathers))
         continue;
       has_deed |= harm.cause != Harm::Cause::kLife;
-      needless += harm.cause == Harm::Cause::kLife ? 1 : 0;
+      if (harm.cause == Harm::Cause::kLife) needless.push_back(&harm);
     }
-    if (has_deed && needless == 0) return;
-    audit_.incidents_without_deed.push_back(fmt::format("{} {} ({} packets of guests' stops and moves)",
-                                                        format_time(incident.first_time), incident.summary,
-                                                        needless));
+    if (has_deed && needless.empty()) return;
+    audit_.incidents_without_deed.push_back(fmt::format(
+        "{} {} ({} packets of guests' stops and moves{})", format_time(incident.first_time), incident.summary,
+        needless.size(), needless.empty() ? "" : ", first " + describe(*needless.front())));
   }
 
   Audit finish() && {

@@ -130,6 +130,15 @@ TEST_F(CloudAudit, TwoDeedsAreNoModificationUnlessTheInjectionCameWhileThePacket
   }
 }
 
+// A packet is sent a moment before the tagger dates it.
+TEST_F(CloudAudit, ALabelIsOfTheGuestsMoveThoughThatHitItsBlocksFirstPacket) {
+  truth.harms.push_back(
+      {Harm::Cause::kLife, Kind::kDrop, Place::kLastLink, ends, 5 * kSecond - kMicrosecond});
+  harmed().findings.push_back(harmed().findings[0]);
+  harmed().findings[1].switched = true;
+  EXPECT_THAT(result().incidents_without_deed, IsEmpty());
+}
+
 TEST_F(CloudAudit, ADeedHidesNoNeedlessAlarmInItsIncident) {
   truth.harms.push_back({Harm::Cause::kLife, Kind::kDrop, Place::kLastLink, ends, 5600 * kMillisecond});
   harmed().findings.push_back(harmed().findings[0]);
