@@ -34,6 +34,12 @@ CW_INLINE Value current(const Value& value) {
   return *static_cast<const volatile Value*>(&value);
 }
 
+// In one load. With a cast of an array's element, the compiler would load each byte by itself.
+template <typename Value>
+CW_INLINE Value value_at(const __u8* place) {
+  return *reinterpret_cast<const Value*>(place);
+}
+
 // From the kernel's memory. 0 if nothing is there.
 template <typename Value>
 CW_INLINE Value read(__u64 address) {
