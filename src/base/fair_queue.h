@@ -7,6 +7,8 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <tuple>
+#include <variant>
 
 namespace cw {
 
@@ -80,6 +82,37 @@ class FairQueue {
   std::set<std::pair<int64_t, Who>> turns_;  // The lanes that have items, by what they have had.
   int64_t level_ = 0;                        // What the last one served had had.
   size_t tidy_at_ = kFewLanes;
+};
+
+// The same among groups, and then among the members of each.
+template <typename Group, typename Member, typename Item>
+class NestedFairQueue {
+ public:
+  using Taken = std::tuple<Group, Member, Item>;
+
+  bool empty() const { return groups_.empty(); }
+
+  void push(const Group& group, const Member& member, Item item) {
+    groups_.push(group, {});
+    members_[group].push(member, std::move(item));
+  }
+
+  std::optional<Taken> pop_first(const auto& group_may_go) {
+    const auto next = groups_.pop_first(group_may_go);
+    if (!next) return std::nullopt;
+    auto [member, item] = members_.at(next->first).pop();
+    return Taken(next->first, std::move(member), std::move(item));
+  }
+
+  void charge(const Group& group, const Member& member, int64_t cost) {
+    groups_.charge(group, cost);
+    FairQueue<Member, Item>& members = members_[group];
+    members.empty() ? void(members_.erase(group)) : members.charge(member, cost);
+  }
+
+ private:
+  FairQueue<Group, std::monostate> groups_;  // A ticket for each item.
+  std::map<Group, FairQueue<Member, Item>> members_;
 };
 
 }  // namespace cw

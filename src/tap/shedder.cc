@@ -16,6 +16,11 @@ constexpr Nanos kMemory = 300 * kMillisecond;  // Of a chain's rate.
 constexpr Nanos kEcho =
     1500 * kMillisecond;               // Others go on shedding a chain for so long at this node's wish.
 constexpr double kOverflowing = 0.01;  // Of the packets.
+// An overflow spoils the blocks of all the tenant's chains, and each is then dear to decide for seconds. So a
+// queue that fills gets a trial of only two looks.
+constexpr double kFilling = 0.25;
+constexpr double kHalfFull = 0.5;
+constexpr int kHasteWhenFilling = 4;
 constexpr double kLeastCut = 0.9;
 constexpr double kDeepestCut = 0.5;
 constexpr Nanos kWorkOffWithin = 4 * kSecond;  // The backlog, after a cut.
@@ -25,9 +30,21 @@ constexpr Nanos kAftermath = 5 * kSecond;  // For so long a shed chain may be wh
 constexpr Nanos kUsualMemory = 2 * kSecond;
 constexpr double kRisen = 1.25;  // Times the usual rate.
 
+constexpr Nanos kHeardFor =
+    2 * kSecond;  // A verifier that has not pulled since is dead, or owns no chain here.
+constexpr Nanos kBusyVerifier = 60 * kMillisecond;  // It is then seldom idle between two pulls.
+constexpr double kLeastEase = 0.05;
+constexpr Nanos kLateVerifier = 300 * kMillisecond;
+constexpr Nanos kVerifierTrial = 600 * kMillisecond;
+constexpr double kLeastGain = 0.95;    // What is left of its wait after that.
+constexpr Nanos kEdgeTakes = kSecond;  // The packets around a cut are dear to decide.
+constexpr double kCutForVerifier = 0.8;
+
 double seconds(Nanos time) { return static_cast<double>(time) / kSecond; }
 
 }  // namespace
+
+int Shedder::haste() const { return fill_ > kFilling / 2 ? haste_ * kHasteWhenFilling : haste_; }
 
 bool Shedder::is_watched(const Chain& chain) const {
   return !chain.load.shed_elsewhere && !shed_.contains(chain.load.chain);
@@ -47,7 +64,11 @@ Shedder::Strain Shedder::measure(Nanos now, std::span<const Load> loads) {
   double lag = 0;
   double growth = 0;
   double missed = 0;
+  double offered = 0;
+  bool is_cut = false;
   if (behind_ || !shed_.empty() || std::ranges::any_of(loads, &Load::shed_elsewhere)) troubled_at_ = now;
+  fill_ = 0;
+  for (const Load& load : loads) fill_ = std::max(fill_, load.lag > 0 ? load.fill : 0);
   for (const Load& load : loads) {
     const auto [entry, is_new] = chains_.try_emplace(load.chain);
     Chain& chain = entry->second;
@@ -57,10 +78,12 @@ Shedder::Strain Shedder::measure(Nanos now, std::span<const Load> loads) {
     if (is_new || load.packets < last.packets) continue;
     const auto packets = static_cast<double>(load.packets - last.packets);
     const double time = seconds(std::max<Nanos>(load.counted_through - last.counted_through, 0));
-    const double memory = seconds(kMemory / haste_);
+    const double memory = seconds(kMemory / haste());
     chain.rate = (chain.rate * memory + packets) / (memory + time);
-    if (now > troubled_at_ + kAftermath && load.lag <= kBehind / haste_)
+    if (now > troubled_at_ + kAftermath && load.lag <= kBehind)
       chain.usual += (chain.rate - chain.usual) * seconds(step) / seconds(kUsualMemory + step);
+    offered += chain.rate;
+    is_cut |= load.shed_elsewhere && !last.shed_elsewhere && !shed_.contains(load.chain);
     if (!is_watched(chain)) continue;
     rate += chain.rate;
     lag += chain.rate * static_cast<double>(load.lag);
@@ -69,36 +92,68 @@ Shedder::Strain Shedder::measure(Nanos now, std::span<const Load> loads) {
       missed += chain.rate * static_cast<double>(load.missed - last.missed) / packets;
   }
   forget_unseen(now);
-  if (rate < 1) return {rate};
-  return {rate, static_cast<Nanos>(lag / rate),
+  if (rate < 1) return {.rate = rate, .offered = offered, .is_cut = is_cut};
+  return {rate,
+          static_cast<Nanos>(lag / rate),
           static_cast<Nanos>((growth + missed * static_cast<double>(step)) / rate),
-          missed > kOverflowing * rate};
+          missed > kOverflowing * rate,
+          offered,
+          is_cut};
+}
+
+void Shedder::hear_verifier(Nanos wait, Nanos now) {
+  heard_ = {heard_.at >= looked_at_ ? std::max(heard_.length, wait) : wait, now};
+}
+
+// The backlog from before a cut is no sign that it was too small.
+void Shedder::settle(Nanos lag, Nanos now) {
+  settled_at_ = now + std::min(lag, kSecond);
+  lost_ = 0;
+  losing_since_ = now;
+  ease_ = 0;
+}
+
+bool Shedder::starves_verifier(Nanos wait, Nanos now) {
+  if (shed_.empty() || wait < kLateVerifier || now < settled_at_ + kEdgeTakes) {
+    tried_ = {wait, now};
+    return false;
+  }
+  return now >= tried_.at + kVerifierTrial && wait > std::exchange(tried_, {wait, now}).length * kLeastGain;
 }
 
 void Shedder::look(Nanos now, std::span<const Load> loads) {
   const Strain strain = measure(now, loads);
   const Nanos step = std::min(now - std::exchange(looked_at_, now), kSecond);
-  const bool was_behind = std::exchange(behind_, strain.lag > kBehind / haste_ || strain.overflows);
+  const bool was_behind =
+      std::exchange(behind_, strain.lag > kBehind || strain.overflows || fill_ > kFilling);
   lost_ = was_behind && behind_ && now > settled_at_ ? std::max<Nanos>(lost_ + strain.lost, 0) : 0;
   if (lost_ == 0) losing_since_ = now;
-  (behind_ ? calm_since_ : behind_since_) = now;
+  if (!behind_) behind_since_ = now;
+  if (strain.is_cut) settle(strain.lag, now);
+  const Nanos wait = now < heard_.at + kHeardFor && strain.offered > able_ ? heard_.length : 0;
+  const double ease = std::max(1 - seconds(wait) / seconds(kBusyVerifier), kLeastEase);
+  ease_ = behind_ || wait >= kLateVerifier ? 0 : ease_ + ease * seconds(step);
 
-  if ((lost_ > kMostLost / haste_ || strain.overflows) && now >= losing_since_ + kShortestTrial / haste_ &&
+  const bool is_urgent = strain.overflows || fill_ > kHalfFull;
+  if ((lost_ > kMostLost || is_urgent) && now >= losing_since_ + kShortestTrial / (is_urgent ? haste() : 1) &&
       strain.rate > kLeastRate) {
     const bool has_grown = !shed_.empty() && room_ * kLeastCut > cut_to_;
     const double excess = std::min(seconds(lost_) / seconds(now - losing_since_), kDeepestCut);
     const double spare = std::min(seconds(strain.lag) / seconds(kWorkOffWithin), kDeepestCut);
-    const double able = strain.rate * (1 - excess) * (1 - spare);
+    able_ = strain.rate * (1 - excess);
+    const double able = able_ * (1 - spare);
     room_ = std::max(able * kept_, kLeastRate);
     // If the room has only grown too far, the last cut is known to be enough.
     if (has_grown) room_ = std::max(room_, std::min(cut_to_, strain.rate * (1 - spare) * kLeastCut));
     cut_to_ = room_;
     cut(strain.rate, able, now);
-    settled_at_ = now + std::min(strain.lag, kSecond);
-    lost_ = 0;
-    losing_since_ = now;
+    settle(strain.lag, now);
+  } else if (starves_verifier(wait, now) && strain.rate > kLeastRate) {
+    cut_to_ = room_ = std::max(std::min(room_, strain.rate * kCutForVerifier), kLeastRate);
+    cut(strain.rate, strain.rate, now);
+    settle(strain.lag, now);
   } else if (!shed_.empty() && !behind_) {
-    room_ *= 1 + kAcceleration * seconds(now - calm_since_) * seconds(step);
+    room_ *= 1 + kAcceleration * ease_ * ease * seconds(step);
     admit(strain.rate, now);
   } else if (!shed_.empty() && strain.rate < kLeastRate) {
     const double room = std::exchange(room_, kLeastRate);

@@ -16,6 +16,11 @@ namespace cw::tap {
 // seemed to be time for.
 //
 // Only a backlog that keeps growing is overload. One that a pause or a failover left is worked off whole.
+//
+// What it watches should get its verdicts in time. So while it has no time for all, it leaves some to a
+// verifier that has the same cores. It never begins to shed for a verifier's sake: that one can count a chain
+// instead.
+//
 // It reads no clock. journal/shedding.md has the reasons for its figures.
 class Shedder {
  public:
@@ -33,18 +38,23 @@ class Shedder {
     Nanos counted_through = 0;
     Nanos lag = 0;                // How long its packets wait for this node.
     bool shed_elsewhere = false;  // At another node's wish.
+    double fill = 0;              // Of the queue in which they wait.
   };
 
-  // A cut leaves so much of what the node seemed able to watch. A node whose queue is short must look and
-  // judge `haste` times as soon.
+  // A cut leaves so much of what the node seemed able to watch. A node whose queue is short must look `haste`
+  // times as often.
   explicit Shedder(double kept, int haste = 1) : kept_(kept), haste_(haste) {}
 
-  bool is_due(Nanos now) const { return now >= looked_at_ + kLookEvery / haste_; }
+  bool is_due(Nanos now) const { return now >= looked_at_ + kLookEvery / haste(); }
+
+  // How long the watched chains' packets wait for a verifier on this machine.
+  void hear_verifier(Nanos wait, Nanos now);
 
   // Call it when it is due. A chain that is left out is forgotten.
   void look(Nanos now, std::span<const Load> loads);
 
   const std::set<ChainId>& shed() const { return shed_; }
+  double rate(ChainId chain) const { return chains_.contains(chain) ? chains_.at(chain).rate : 0; }
 
  private:
   struct Chain {
@@ -64,11 +74,16 @@ class Shedder {
     Nanos lag = 0;
     Nanos lost = 0;  // The ground since the last look. Missed packets count as their share of that time.
     bool overflows = false;
+    double offered = 0;   // The rate of all chains.
+    bool is_cut = false;  // Another node has just shed one.
   };
 
+  int haste() const;
   bool is_watched(const Chain& chain) const;
   void forget_unseen(Nanos now);
   Strain measure(Nanos now, std::span<const Load> loads);
+  void settle(Nanos lag, Nanos now);
+  bool starves_verifier(Nanos wait, Nanos now);
   void cut(double watched, double able, Nanos now);
   void admit(double watched, Nanos now);
 
@@ -78,14 +93,23 @@ class Shedder {
   std::set<ChainId> shed_;
   double room_ = 0;    // Packets a second, while any chain is shed.
   double cut_to_ = 0;  // The room at the last cut.
+  double able_ = 0;    // What the node could watch at its own last one.
+  double fill_ = 0;
   Nanos looked_at_ = kLongAgo;
   Nanos settled_at_ = kLongAgo;  // Until then the backlog of the last cut hides what that has gained.
   Nanos losing_since_ = 0;       // Since then it has been behind, and has lost `lost_`.
   Nanos lost_ = 0;
-  Nanos calm_since_ = 0;
   Nanos behind_since_ = 0;
   Nanos troubled_at_ = kLongAgo;  // When it was last behind, or any chain was shed.
   bool behind_ = false;
+
+  struct Wait {
+    Nanos length = 0;
+    Nanos at = kLongAgo;
+  };
+  Wait heard_;       // The longest since the last look, or else before it.
+  Wait tried_;       // As the verifier's present trial began.
+  double ease_ = 0;  // Seconds since it was last behind, each counted by how idle the verifier was.
 };
 
 }  // namespace cw::tap

@@ -45,11 +45,11 @@ void KernelShedding::look(kernel::Watcher& watcher, bool drained, kernel::Sink& 
   const bool keeps_up = std::exchange(has_caught_up_, drained);
   const std::set<ChainId> posted = board_.read(now);
   std::vector<tap::Shedder::Load> loads;
-  for (const auto& [id, packets, missed, through] : watcher.take_traffic()) {
+  for (const auto& [id, packets, missed, through, fill] : watcher.take_traffic()) {
     const Chain& chain = chains_[id];
     loads.push_back({id, chain.tenant, packets, missed, through,
                      keeps_up ? 0 : std::clamp<Nanos>(now - through, 0, kLongestLag),
-                     now < chain.ordered_until || posted.contains(id)});
+                     now < chain.ordered_until || posted.contains(id), fill});
   }
   const size_t before = shedder_.shed().size();
   shedder_.look(now, loads);

@@ -215,5 +215,79 @@ TEST_F(Shedding, WhatAnotherNodeHasShedIsNoOverflow) {
   EXPECT_THAT(ever_shed, IsEmpty());
 }
 
+// A tap and a verifier on one core, which the tap has first. The tap's ring holds 30,000 packets.
+class SharedCore : public testing::Test {
+ protected:
+  static constexpr double kRing = 30'000;
+  static constexpr Nanos kStep = 2 * kMillisecond;
+
+  // Four neighbours have 1,000 packets a second each.
+  void run(double flood, Nanos length) {
+    constexpr double kSeconds = 1e-9 * kStep;
+    for (const Nanos end = now + length; now < end; now += kStep) {
+      double watched = 0;
+      for (ChainId id = 0; id < packets.size(); ++id) {
+        const double more = kSeconds * (id < 16 ? flood / 3.38 / (id + 1) : 1000);
+        packets[id] += more;
+        watched += shedder.shed().contains(id) ? 0 : more;
+        offered += more;
+      }
+      const double logged = std::min(in_ring + watched, kSeconds / tap_cost);
+      in_ring += watched - logged;
+      most_in_ring = std::max(most_in_ring, in_ring);
+      undecided = std::max(undecided + logged - (kSeconds - logged * tap_cost) / verifier_cost, 0.0);
+      const auto wait = static_cast<Nanos>(undecided / watched * kStep);
+      most_wait = std::max(most_wait, wait);
+      timely += wait < kSecond ? watched : 0;
+      if (now % (80 * kMillisecond) == 0) shedder.hear_verifier(wait, now);
+      if (shedder.is_due(now)) look(static_cast<Nanos>(in_ring / watched * kStep));
+    }
+  }
+
+  void look(Nanos lag) {
+    std::vector<Shedder::Load> loads;
+    for (ChainId id = 0; id < packets.size(); ++id) {
+      loads.push_back({id, id < 16 ? "flooder" : "neighbour", static_cast<uint64_t>(packets[id]), 0, now, lag,
+                       false, in_ring / kRing});
+    }
+    shedder.look(now, loads);
+  }
+
+  // Together they can watch 100,000 packets a second.
+  double tap_cost = 7e-6;
+  double verifier_cost = 3e-6;
+  std::array<double, 20> packets{};
+  double offered = 0;
+  double timely = 0;
+  double in_ring = 0;
+  double most_in_ring = 0;
+  double undecided = 0;
+  Nanos most_wait = 0;
+  Nanos now = 0;
+  Shedder shedder{0.75, 3};
+};
+
+TEST_F(SharedCore, N4000_TheVerifierHasTimeForWhatIsWatched) {
+  run(1000, 2 * kSecond);
+  run(196'000, 60 * kSecond);
+  EXPECT_GT(timely / offered, 0.4);
+  EXPECT_THAT(shedder.shed(), testing::Each(testing::Lt(16)));
+}
+
+TEST_F(SharedCore, K85_AFloodIsShedBeforeTheRingIsFull) {
+  run(1000, 2 * kSecond);
+  run(300'000, 2 * kSecond);
+  EXPECT_LT(most_in_ring, kRing * 3 / 4);
+}
+
+TEST_F(SharedCore, H907_NothingIsShedThatTheTapHasTimeFor) {
+  run(120'000, 10 * kSecond);
+  EXPECT_THAT(shedder.shed(), IsEmpty());
+  run(196'000, 3 * kSecond);
+  ASSERT_THAT(shedder.shed(), testing::Not(IsEmpty()));
+  run(120'000, 15 * kSecond);
+  EXPECT_THAT(shedder.shed(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace cw::tap
