@@ -151,6 +151,7 @@ Report describe(const ChannelTotals& totals) {
       {"chains", totals.chains},
       {"packets", all.sent},
       {"coverage", all.coverage()},
+      {"timely_coverage", all.timely_coverage()},
       {"worst_chain_coverage", totals.worst_chain},
       {"worst_coverage_at_measured_50_pps", totals.worst_busy_chain},
       {"clean_packet_share", Figures::share(all.clean.packets, all.untouched.packets)},
@@ -235,6 +236,10 @@ void add_scenario(CLI::App& command, ChannelOptions& options) {
   command.add_option("--flows", options.flows, "auto, connection or chain");
   add_duration(command, "--max-delay", scenario.max_delay, "The longest hold");
   add_duration(command, "--jitter", scenario.path.jitter, "The links' jitter over the whole chain");
+  command.add_option("--steal", scenario.path.stolen.share, "The share of time that each server loses")
+      ->check(CLI::Range(0.0, 0.9));
+  command.add_option("--steal-busy", scenario.path.stolen.busy, "The share that its work needs")
+      ->check(CLI::Range(0.0, 0.9));
   add_duration(command, "--stall-every", scenario.path.stall_every, "The mean time between stalls");
   add_duration(command, "--stall-for", scenario.path.stall_for, "The length of a stall");
   const std::map<std::string, JitterShape> shapes = {{"normal", JitterShape::kNormal},

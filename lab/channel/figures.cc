@@ -3,7 +3,8 @@
 namespace cw::lab::channel {
 
 void Figures::operator+=(const Figures& other) {
-  for (Count Figures::* count : {&Figures::untouched, &Figures::clean, &Figures::own, &Figures::touched}) {
+  for (Count Figures::* count :
+       {&Figures::untouched, &Figures::clean, &Figures::own, &Figures::touched, &Figures::timely}) {
     (this->*count).blocks += (other.*count).blocks;
     (this->*count).packets += (other.*count).packets;
   }

@@ -15,6 +15,7 @@ struct Figures {
   Count clean;  // Untouched, and its MAC was confirmed in time.
   Count own;    // Untouched, and of a connection's own flow.
   Count touched;
+  Count timely;                 // Clean or touched, and decided within 2 s.
   uint64_t false_clean = 0;     // Touched blocks whose MAC was confirmed.
   uint64_t false_tampered = 0;  // Untouched blocks whose packets at the exit do not add up to the tagger's.
 
@@ -40,6 +41,7 @@ struct Figures {
   double coverage() const {
     return share(clean.packets + touched.packets, untouched.packets + touched.packets);
   }
+  double timely_coverage() const { return share(timely.packets, untouched.packets + touched.packets); }
   double rate() const { return share(untouched.packets + touched.packets, duration) * kSecond; }
   double clean_share() const { return share(clean.blocks, untouched.blocks); }
 

@@ -78,6 +78,7 @@ void Judge::count(const Block& block, bool confirmed, Nanos now) {
 
   const bool adds_up = closed.packets == block.received && block.sent_sum == block.received_sum;
   const bool clean = confirmed && (adds_up || !evidence_);
+  if ((clean || block.touched) && now - closed.last <= 2 * kSecond) count_in(figures_.timely);
   if (block.touched) {
     count_in(figures_.touched);
     figures_.false_clean += clean;

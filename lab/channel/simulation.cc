@@ -37,6 +37,12 @@ tap::TaggerOptions options_for(const Scenario& scenario) {
   return options;
 }
 
+PathSettings path_for(const Scenario& scenario, uint64_t seed) {
+  PathConditions conditions = scenario.path;
+  conditions.edge_seed = seed;
+  return reference_path(conditions);
+}
+
 class Simulation : tap::RunSink {
  public:
   Simulation(const Scenario& scenario, double rate, Nanos duration, uint64_t seed)
@@ -45,7 +51,7 @@ class Simulation : tap::RunSink {
         seed_(seed),
         poll_every_(rate >= kFastRate ? kFastPollEvery : kPollEvery),
         random_(scramble(seed, 1)),
-        path_(reference_path(scenario.path), rate, scramble(seed, 2)),
+        path_(path_for(scenario, seed), rate, scramble(seed, 2)),
         judge_(settings_for(scenario, seed + scenario.wrong_key), seed | 1, scenario.evidence, duration,
                figures_),
         tagger_(*this, options_for(scenario)),

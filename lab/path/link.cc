@@ -23,7 +23,11 @@ Result<std::shared_ptr<const Trace>> read_trace(const std::string& path) {
   return std::make_shared<const Trace>(std::move(trace));
 }
 
-Link::Link(LinkSettings settings, uint64_t seed) : settings_(std::move(settings)), random_(seed) {}
+Link::Link(LinkSettings settings, uint64_t seed) : settings_(std::move(settings)), random_(seed) {
+  if (settings_.stolen.share == 0) return;
+  for (const std::optional<uint64_t>& shared : settings_.servers)
+    servers_.emplace_back(settings_.stolen, shared.value_or(seed));
+}
 
 // Each shape is scaled to a standard deviation of 1, and is never negative.
 Nanos Link::draw_jitter() {
@@ -61,7 +65,9 @@ Nanos Link::arrival(Nanos now, uint64_t connection) {
     jitter_ = draw_jitter();
     jitter_until_ = now + 4 * settings_.jitter;
   }
-  Nanos time = now + settings_.delay + jitter_;
+  Nanos time = now;
+  for (StolenCpu& server : servers_) time = server.pass(time);
+  time += settings_.delay + jitter_;
   if (const Trace* trace = settings_.trace.get()) {
     time += trace->delays[static_cast<uint64_t>(now / trace->spacing) % trace->delays.size()];
   }

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/result.h"
 #include "base/time.h"
+#include "lab/path/stolen_cpu.h"
 #include "lab/traffic/random.h"
 
 namespace cw::lab {
@@ -33,6 +35,11 @@ struct LinkSettings {
   Nanos stall_every = 0;  // The mean time between stalls; 0 for none.
   Nanos stall_for = 0;
   Nanos jam = 0;  // Each packet is held up to this long at random, to wipe out the timing.
+
+  // The servers at its ends lose time. A seed names one that other chains share; without, it is the link's
+  // own.
+  StolenCpu::Settings stolen;
+  std::vector<std::optional<uint64_t>> servers;
 
   // Each connection takes one of `paths` ways, whose delays are evenly spread over this.
   Nanos spread = 0;
@@ -71,6 +78,7 @@ class Link {
 
   LinkSettings settings_;
   Random random_;
+  std::vector<StolenCpu> servers_;
   Nanos jitter_ = 0;
   Nanos jitter_until_ = kLongAgo;
   Nanos entered_ = 0;  // The bottleneck's last packet.

@@ -26,7 +26,11 @@ PathSettings reference_path(const PathConditions& conditions) {
                      .jitter = conditions.trace ? 0 : std::llround(conditions.jitter / std::sqrt(links)),
                      .shape = conditions.shape,
                      .loss = conditions.loss / links,
-                     .reorder = conditions.reorder / links});
+                     .reorder = conditions.reorder / links,
+                     .stolen = conditions.stolen,
+                     .servers = {std::nullopt}});
+  path.links.front().servers = {scramble(conditions.edge_seed, 1), std::nullopt};
+  path.links.back().servers = {scramble(conditions.edge_seed, 2)};
   path.links[0].restamp = conditions.restamp;
   LinkSettings& rough = path.links[2];
   rough.trace = conditions.trace;

@@ -28,6 +28,8 @@ struct PathConditions {
   double reorder = 0;
   Nanos stall_every = 0;
   Nanos stall_for = 0;
+  StolenCpu::Settings stolen;  // From the tagger, each function and the exit, independently.
+  uint64_t edge_seed = 0;      // Chains with the same one share their tagger's and their exit's stalls.
   Nanos jam = 0;
   Nanos restamp = 0;
   Nanos spread = 0;  // These five are the last link's.
