@@ -16,7 +16,13 @@ constexpr double kNarrowest = 20;
 constexpr double kScaleStep = 1.75;
 constexpr double kQueuedSpread = 0.35;  // Of the logarithm of the gap behind the packet before.
 
-// A stall or a step of a clock may put a packet anywhere.
+constexpr float kMedianStall = 30'000;
+
+// The rate at which a queue drains is learned in such steps, from packets that left so far apart.
+constexpr float kDrainStep = 0.01F;
+constexpr int64_t kDrainPause = 300;
+
+// A step of a clock may put a packet anywhere.
 constexpr float kLeastDensity = 1e-9F;
 
 // The pauses at which each context but the first begins.
@@ -28,15 +34,8 @@ constexpr float kPriorPackets = 4;
 // The histogram forgets with each packet, and with time, since the clocks drift.
 constexpr float kRecentMemory = 128;
 constexpr float kRecentTime = 2e6;
+constexpr int64_t kFar = 8000;  // From the usual delay. The histogram reaches no further.
 constexpr std::array<float, 5> kBlur = {0.054F, 0.244F, 0.404F, 0.244F, 0.054F};
-
-constexpr uint32_t kUsualMemory = 12;
-constexpr uint32_t kDeviationMemory = 96;
-constexpr uint32_t kSamplesToReport = 16;
-constexpr float kFirstDeviation = 200;
-constexpr float kClip = 3.5F;  // In mean deviations.
-constexpr int64_t kFar = 8000;
-constexpr int kStraysToJump = 4;
 
 double scale_of(size_t scale) { return kNarrowest * std::pow(kScaleStep, scale); }
 
@@ -75,6 +74,13 @@ const Curves kGaps([](double gap, double scale) {
   return scale == kNarrowest ? 2 * bell(gap, scale) : bell(std::log(2 * gap / scale), kQueuedSpread) / gap;
 });
 
+// Of the delay that a stall adds. It hardly changes within a hold, so a stalled packet wins and loses
+// nothing.
+float stalled_density(int64_t excess) {
+  const float from_pole = kMedianStall + static_cast<float>(excess);
+  return excess > 0 ? kMedianStall / (from_pole * from_pole) : 0;
+}
+
 // Spreads `weight` over the scales, mostly near `likeliest`.
 void spread(float* counts, double weight, double likeliest, double octaves) {
   Row shares;
@@ -87,7 +93,8 @@ void spread(float* counts, double weight, double likeliest, double octaves) {
 }  // namespace
 
 // Packets that leave close together meet the same queues. After a pause, the usual delay is the best guess.
-const std::array<PathModel::Trust, 2 * PathModel::kPauses>& PathModel::priors() {
+// Behind a late packet, most wait in the same queue.
+const std::array<PathModel::Trust, PathModel::kContexts>& PathModel::priors() {
   static const auto priors = [] {
     struct Prior {
       double usual, last, step, queued;
@@ -98,15 +105,26 @@ const std::array<PathModel::Trust, 2 * PathModel::kPauses>& PathModel::priors() 
                                                       {0.5, 0.25, 300, 0.05},
                                                       {0.6, 0.15, 300, 0.03},
                                                       {0.75, 0.08, 300, 0.005}}};
-    std::array<Trust, 2 * kPauses> made{};
+    std::array<Trust, kContexts> made{};
     for (size_t context = 0; context < made.size(); ++context) {
       const Prior& prior = kByPause[context % kPauses];
       Terms& counts = made[context].counts;
-      spread(&counts[kUsual * kScales], prior.usual, 240, 0.5);
-      spread(&counts[kLast * kScales], prior.last, prior.step, 0.8);
-      spread(&counts[kConnection * kScales], context < kPauses ? 0 : 0.1, 300, 0.8);
-      spread(&counts[kQueued * kScales], prior.queued, 40, 2);
-      counts[kRecent] = 0.12F;
+      if (context < 2 * kPauses) {
+        spread(&counts[kUsual * kScales], prior.usual, 240, 0.5);
+        spread(&counts[kLast * kScales], prior.last, prior.step, 0.8);
+        spread(&counts[kConnection * kScales], context < kPauses ? 0 : 0.1, 300, 0.8);
+        spread(&counts[kQueued * kScales], prior.queued, 40, 2);
+        counts[kRecent] = 0.12F;
+        counts[kStalled] = 0.03F;
+      } else {
+        spread(&counts[kUsual * kScales], 0.05, 240, 0.5);
+        spread(&counts[kLast * kScales], 0.15, prior.step, 0.8);
+        spread(&counts[kConnection * kScales], 0.05, 300, 0.8);
+        spread(&counts[kQueued * kScales], 0.5, 40, 2);
+        spread(&counts[kDraining * kScales], 0.15, prior.step, 0.8);
+        counts[kRecent] = 0.05F;
+        counts[kStalled] = 0.1F;
+      }
       const float total = std::reduce(counts.begin(), counts.end());
       for (float& count : counts) count *= kPriorPackets / total;
       made[context].total = kPriorPackets;
@@ -116,17 +134,24 @@ const std::array<PathModel::Trust, 2 * PathModel::kPauses>& PathModel::priors() 
   return priors;
 }
 
-PathModel::PathModel() : trust_(priors()), deviation_(kFirstDeviation) {}
+PathModel::PathModel() : trust_(priors()) {}
 
 size_t PathModel::context(int64_t left, const Exit& exit) const {
   const bool known = connections_[exit.tag % connections_.size()].tag == exit.tag;
-  return (known ? kPauses : 0) +
+  return (usual_.is_late(last_delay_) ? 2 * kPauses
+          : known                     ? kPauses
+                                      : 0) +
          std::ranges::count_if(kPauseStarts, [&](int64_t start) { return left - last_left_ >= start; });
+}
+
+int64_t PathModel::drained(int64_t left) const {
+  return std::max(last_delay_ - static_cast<int64_t>(drain_ * static_cast<float>(left - last_left_)),
+                  usual_.value());
 }
 
 float PathModel::recent_density(int64_t delay) const {
   constexpr int64_t kBin = 1 << kBinShift;
-  if (std::abs(delay - usual_) >= kFar) return 0;
+  if (std::abs(delay - usual_.value()) >= kFar) return 0;
   const uint64_t bin = delay >> kBinShift;
   const float along = static_cast<float>(delay & (kBin - 1)) / kBin;
   return (recent_[bin % kBins] * (1 - along) + recent_[(bin + 1) % kBins] * along) / (recent_total_ * kBin);
@@ -139,8 +164,8 @@ float PathModel::weigh(int64_t left, const Exit& exit, Terms& terms) const {
       static_cast<int32_t>(static_cast<uint32_t>(delay) - connections_[exit.tag % connections_.size()].delay);
   const int64_t gap = exit.time - exit.ahead;
   const std::array<const Row*, kCentredGuesses> rows = {
-      &kBells.at(delay - usual_), &kBells.at(delay - last_delay_), &kBells.at(since_connection),
-      &kGaps.at(gap < 0 ? INT32_MAX : gap)};
+      &kBells.at(delay - usual_.value()), &kBells.at(delay - last_delay_), &kBells.at(since_connection),
+      &kGaps.at(gap < 0 ? INT32_MAX : gap), &kBells.at(delay - drained(left))};
   const Trust& trust = trust_[context(left, exit)];
   const float scale = 1 / trust.total;
   Row sums{};
@@ -149,17 +174,18 @@ float PathModel::weigh(int64_t left, const Exit& exit, Terms& terms) const {
       sums[i] += terms[guess * kScales + i] = trust.counts[guess * kScales + i] * (*rows[guess])[i] * scale;
   }
   terms[kRecent] = trust.counts[kRecent] * recent_density(delay) * scale;
-  return std::reduce(sums.begin(), sums.end(), terms[kRecent]) + kLeastDensity;
+  terms[kStalled] = trust.counts[kStalled] * stalled_density(delay - usual_.value()) * scale;
+  return std::reduce(sums.begin(), sums.end(), terms[kRecent] + terms[kStalled]) + kLeastDensity;
 }
 
 float PathModel::likelihood(int64_t left, const Exit& exit) const {
   Terms terms;
-  return samples_ == 0 ? 1 : weigh(left, exit, terms);
+  return !usual_.known() ? 1 : weigh(left, exit, terms);
 }
 
 void PathModel::learn(int64_t left, const Exit& exit) {
   const int64_t delay = exit.time - left;
-  if (samples_ > 0) {
+  if (usual_.known()) {
     constexpr float kFade = 1 / kTrustMemory;
     Terms terms;
     const float density = weigh(left, exit, terms);
@@ -171,8 +197,11 @@ void PathModel::learn(int64_t left, const Exit& exit) {
       trust.counts[i] += (prior.counts[i] - trust.counts[i]) * kFade + terms[i] * scale;
     trust.total += (prior.total - trust.total) * kFade + (density - kLeastDensity) * scale;
   }
-  follow(delay);
-  remember(delay, left - last_left_);
+  const int64_t pause = left - last_left_;
+  if (usual_.is_late(last_delay_) && usual_.is_late(delay) && pause > kDrainPause)
+    drain_ = std::clamp(drain_ + (delay < drained(left) ? kDrainStep : -kDrainStep), 0.0F, 1.0F);
+  usual_.add(delay, pause);
+  if (std::abs(delay - usual_.value()) < kFar) remember(delay, pause);
   connections_[exit.tag % connections_.size()] = {exit.tag, static_cast<uint32_t>(delay)};
   last_left_ = left;
   last_delay_ = delay;
@@ -187,24 +216,8 @@ void PathModel::remember(int64_t delay, int64_t pause) {
   for (size_t i = 0; i < kBlur.size(); ++i) recent_[(first + i) % kBins] += kBlur[i];
 }
 
-void PathModel::follow(int64_t delay) {
-  strays_ = std::abs(delay - usual_) >= kFar ? strays_ + 1 : 0;
-  if (samples_ == 0 || strays_ >= kStraysToJump) usual_ = delay;
-  samples_ = std::min(samples_ + 1, kDeviationMemory);
-  const float limit = kClip * deviation_;
-  const float miss = std::clamp(static_cast<float>(delay - usual_), -limit, limit);
-  usual_ += std::lround(miss / static_cast<float>(std::min(samples_, kUsualMemory)));
-  deviation_ += (std::max<float>(std::abs(miss), kNarrowest) - deviation_) / static_cast<float>(samples_ + 4);
-}
-
 std::optional<int64_t> PathModel::usual_delay() const {
-  return samples_ > 0 ? std::optional(usual_) : std::nullopt;
-}
-
-std::optional<uint32_t> PathModel::noise_us() const {
-  constexpr float kDeviationsInMean = 1.2F;  // For normal noise, less the error of `usual_`.
-  if (samples_ < kSamplesToReport) return std::nullopt;
-  return static_cast<uint32_t>(std::min(kDeviationsInMean * deviation_, 1e6F));
+  return usual_.known() ? std::optional(usual_.value()) : std::nullopt;
 }
 
 }  // namespace cw::timing

@@ -4,15 +4,17 @@
 #include <optional>
 
 #include "packet/sighting.h"
+#include "timing/usual_delay.h"
 
 namespace cw::timing {
 
 // Learns when a path delivers a packet that left the tagger at a given time. Times are in microseconds, and
 // the two clocks may differ by any offset that changes slowly.
 //
-// It mixes five guesses at the packet's delay: the usual one, any recent one, the last packet's, that of the
-// last packet of its connection, and that it was queued right behind the packet before. It learns how far to
-// trust each, apart for each length of pause before the packet.
+// It mixes seven guesses at the packet's delay: the usual one, any recent one, the last packet's, that less
+// what a queue has drained since, that of the last packet of its connection, that it was queued right behind
+// the packet before, and that it met a stall. It learns how far to trust each, apart for each length of pause
+// before the packet, and for whether the one before was late.
 class PathModel {
  public:
   // A packet at the exit.
@@ -30,20 +32,22 @@ class PathModel {
   // Call it in the tagger's order.
   void learn(int64_t left, const Exit& exit);
 
-  // Of exit time less leaving time: its usual value, and its standard deviation.
+  // Of exit time less leaving time: its usual value, and its standard deviation. Stalls are left out.
   std::optional<int64_t> usual_delay() const;
-  std::optional<uint32_t> noise_us() const;
+  std::optional<uint32_t> noise_us() const { return usual_.noise_us(); }
 
   static constexpr size_t kScales = 12;  // Widths of bell curve round each guess.
 
  private:
-  enum Guess : uint8_t { kUsual, kLast, kConnection, kQueued, kCentredGuesses };
-  static constexpr size_t kRecent = kCentredGuesses * kScales;  // The place of the fifth guess.
+  enum Guess : uint8_t { kUsual, kLast, kConnection, kQueued, kDraining, kCentredGuesses };
+  static constexpr size_t kRecent = kCentredGuesses * kScales;  // The places of the other two guesses.
+  static constexpr size_t kStalled = kRecent + 1;
   static constexpr size_t kPauses = 6;
+  static constexpr size_t kContexts = 3 * kPauses;
   static constexpr size_t kBins = 128;
   static constexpr int kBinShift = 7;
 
-  using Terms = std::array<float, kRecent + 1>;
+  using Terms = std::array<float, kStalled + 1>;
 
   // How many packets each term has explained lately.
   struct Trust {
@@ -56,23 +60,21 @@ class PathModel {
     uint32_t delay = 0;  // Wraps.
   };
 
-  static const std::array<Trust, 2 * kPauses>& priors();
+  static const std::array<Trust, kContexts>& priors();
   size_t context(int64_t left, const Exit& exit) const;
   float weigh(int64_t left, const Exit& exit, Terms& terms) const;
   float recent_density(int64_t delay) const;
   void remember(int64_t delay, int64_t pause);
-  void follow(int64_t delay);
+  int64_t drained(int64_t left) const;
 
-  std::array<Trust, 2 * kPauses> trust_;  // For a new connection, and then for a known one.
-  std::array<float, kBins> recent_{};     // A histogram of the delays, which wraps.
+  std::array<Trust, kContexts> trust_;  // For a new connection, a known one, and behind a late packet.
+  std::array<float, kBins> recent_{};   // A histogram of the delays, which wraps.
   float recent_total_ = 0;
   std::array<Remembered, 256> connections_{};
   int64_t last_left_ = 0;
   int64_t last_delay_ = 0;
-  int64_t usual_ = 0;
-  float deviation_;  // The mean distance from `usual_`.
-  uint32_t samples_ = 0;
-  int strays_ = 0;  // Samples in a row that were far from `usual_`.
+  UsualDelay usual_;
+  float drain_ = 0.5;  // The delay that a queue sheds in each microsecond.
 };
 
 }  // namespace cw::timing

@@ -56,6 +56,17 @@ TEST(Forgery, RandomTiming) {
   });
 }
 
+TEST(Forgery, TheTrueMacWithTheHoldsUndoneAndStalls) {
+  expect_bound([](const Mac& mac, std::vector<Passed>& packets, Dice& dice) {
+    int64_t backlog = 0;
+    for (Passed& packet : packets) {
+      backlog = dice() % 20 == 0 ? static_cast<int64_t>(dice() % 20'000) : backlog * 3 / 4;
+      *packet.exit += packet.came - packet.left + backlog;
+    }
+    return mac;
+  });
+}
+
 // One lucky cell would be worth a whole MAC if it could be listed again and again.
 TEST(Forgery, AManifestThatRepeatsItsCells) {
   expect_bound([](const Mac&, std::vector<Passed>& packets, Dice& dice) {

@@ -59,6 +59,43 @@ TEST(Reader, LearnsEachConnectionsPath) {
   EXPECT_LT(mean_packets(kSlowPlan, 100, 200, split), 55);
 }
 
+// The path stands still for 30 ms of each 100, and then delivers what has waited.
+void stall(std::vector<Passed>& packets) {
+  int64_t ahead = 0;
+  for (Passed& packet : packets) {
+    const int64_t left_of_stall = 30'000 - *packet.exit % 100'000;
+    if (left_of_stall > 0) *packet.exit = std::max(*packet.exit + left_of_stall, ahead + 10);
+    ahead = *packet.exit;
+  }
+}
+
+TEST(Reader, AStallCostsOnlyItsOwnBitsAndIsNoNoise) {
+  Dice dice(1);
+  const Mac mac = random_mac(dice);
+  std::vector<Passed> packets = send(mac, kSlowPlan, 100, 500, dice);
+  Reader calm(mac, INFINITY, {});
+  read(calm, kSlowPlan, packets);
+  stall(packets);
+  Reader stalled(mac, INFINITY, {});
+  read(stalled, kSlowPlan, packets);
+  EXPECT_GT(stalled.bits(), 0.64 * calm.bits());
+  EXPECT_NEAR(stalled.path().noise_us().value_or(0), 200, 50);
+  EXPECT_NEAR(stalled.path().usual_delay().value_or(0), 7e8, 200);
+}
+
+TEST(Reader, FindsThePathsDelayOnceItHasChangedForGood) {
+  for (const int64_t change : {-20'000, -2000, 2000, 20'000}) {
+    Dice dice(1);
+    const Mac mac = random_mac(dice);
+    std::vector<Passed> packets = send(mac, kSlowPlan, 100, 200, dice);
+    for (size_t i = 100; i < packets.size(); ++i) *packets[i].exit += change;
+    Reader reader(mac, INFINITY, {});
+    read(reader, kSlowPlan, packets);
+    EXPECT_NEAR(reader.path().usual_delay().value_or(0), 7e8 + change, 200);
+    EXPECT_NEAR(reader.path().noise_us().value_or(0), 200, 70);
+  }
+}
+
 TEST(Reader, MeasuresThePath) {
   Dice dice(1);
   const Mac mac = random_mac(dice);
