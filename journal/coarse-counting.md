@@ -1,4 +1,4 @@
-#Counting a chain that the verifier cannot keep up with
+# Counting a chain that the verifier cannot keep up with
 
 A verifier that fell behind skipped its backlog, or had the taps shed the chain. Either way no drop of that time was told, so a link could hide drops behind junk
 ([H901](bugs/H901-junk-sheds-chain-and-hides-drops.md)). Each skip or shed was also a gap, whose shadow is the dearest time to decide, so one led to the next
@@ -36,7 +36,7 @@ Skipping stays for a checkpoint that is unreadable or false, and where a count c
 
 ## What is left
 
-[N4150](bugs/N4150-count-misses-some-drops.md) lists the drops that a count does not prove.
+Lanes and markers missed the drops of [N4150](bugs/N4150-count-misses-some-drops.md), and [names have replaced them](counting-by-names.md).
 
 ## With real processes
 

@@ -26,4 +26,4 @@ But each packet of junk is still fetched and held for a moment, so enough of it 
 `Junk.H901_*` shows it.
 
 **The last fix.** A chain that outgrows its verifier is [counted](../coarse-counting.md) from its last checkpoint, and each hop stands alone. `Junk.H901_HidesNoDropThoughItOutgrowsTheVerifier` has drops on all three other links, one of which carries the junk.
-Its first form, with one drop, failed before. What a count cannot prove is [N4150](N4150-count-misses-some-drops.md).
+Its first form, with one drop, failed before. What a count could not prove at first is [N4150](N4150-count-misses-some-drops.md).

@@ -15,4 +15,4 @@ If that is over the tenant's share, it skips, which makes the next shadow.
 Not tried: a core that is short of memory could put what it recalls into its filters, as it does past its caps.
 
 **Fix.** A chain that does not fit its share is [counted](../coarse-counting.md), which takes a few MB and has no shadow. Each relapse doubles the spell, and its drops are told throughout.
-`BusyChain.N3300_HasItsDropsToldThoughItNeverFitsItsShare` was not run on the old code, which skips all that time. What a count cannot prove is [N4150](N4150-count-misses-some-drops.md). One that only just fits may stay counted: [N4151](N4151-tight-chain-stays-counted.md).
+`BusyChain.N3300_HasItsDropsToldThoughItNeverFitsItsShare` was not run on the old code, which skips all that time. What a count could not prove at first is [N4150](N4150-count-misses-some-drops.md). One that only just fits may stay counted: [N4151](N4151-tight-chain-stays-counted.md).

@@ -1,25 +1,26 @@
 # N4150: While a chain is only counted, some single deeds get no finding.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
-**Found by.** A developer (a model), in designing [the count](../coarse-counting.md). It is what is left of H901, H907 and N3300, where no drop of that time was told.
+**Found by.** A developer (a model), in designing [the count](../coarse-counting.md). It was what was left of H901, H907 and N3300, where no drop of that time was told.
 
-**What happens.** That time has a `tap_blind` record and an incident, and nothing in it is vouched for. But a drop is not proven:
+**Cause.** The count compared counts and sums at markers. That needs one order at each end, and a lane that is quiet for 3 s. [No summary of fixed size can do without such luck](../counting-by-names.md).
 
-- On a hop with two busy instances at one end, unless it is over 3 s of traffic or the chain falls idle.
-- Within about 3 s of a lapse that has no count, or whose count is far above what the hop lost. A flood that overloads a tap still gets the chain shed at all its taps.
-- If its lane has not been quiet for 3 s by the end of the spell: with many drops a second, junk that repeats, or over a million packets a second. It is then told late, or not at all.
-- At the end of a spell, if the chain has had so many drops that no moment in 4 s lies clear of them all. That takes several a second at 2,000 packets/s, and about one at 100.
-- Inside a function that may send or change packets, and not drop them.
+**Rule.** A tally names each packet, and each exit takes the oldest entry of its name. What is left over is told. [counting.md](../../docs/internals/counting.md) has it.
 
-Nor is a single injection in the first 2 to 7 s of a spell, or any inside a function that may drop or change packets.
+| What was missed | Now | Test |
+|---|---|---|
+| A drop between busy instances | Told | `CoarseNetwork.N4150_*` |
+| A drop in a lane that is never quiet: many drops, junk that repeats, a high rate | Told | `CoarseCount.N4150_*`, `Coarse.N4150_*`. `AnyLink.*` now asks for the exact numbers where no tap missed a packet. |
+| Drops at the end of a spell | Told | `Seams.TellNoDropTwice` asks for all 400, and had allowed 60 fewer. |
+| A drop in a function that may send or change packets | Told | `CoarseFunctions.N4150_*` |
+| An injection in the first 2 to 7 s of a spell, or in a function that may change packets | Told | `SparseInjections.N4150_*`, `CoarseFunctions.N4150_*` |
+| An injection in a function that may drop | Told in a first spell. The rest is [N5100](N5100-count-forgets-what-a-function-blocked.md). | `CoarseFunctions.N4150_*` |
+| A drop beside a tap's lapse | Excused as promise 4 says: up to the lapse's count, and only if the packet may have come out in it. | `CoarseLapses.N4150_*` |
 
-**Mended since.** Single drops at the seams ([N4780](N4780-seams-of-a-count-lose-drops.md)), and beside a lapse that has a count ([N4781](N4781-one-missed-packet-blinds-a-count.md)).
+**Where it says less.** The limit for a packet is 3.25 s, since a tap may stall for 250 ms unreported. The manual has the caps, the filter's mistakes, and the seam's rough times. None excuses a drop for what another hop does.
 
-**What no count can tell.** Let a function that may drop take packets a and b, and let out b. Let another take the same, drop both and inject c. Each tap's counts are the same, and a sum of keyed digests says nothing without the digests.
-The first is honest, so the second cannot be accused. Only the packets can tell them apart. That argument does not cover the other rows, which are real.
+**A wrong guess.** This entry had a proof that no count can tell an injection in a function that may drop. It assumed that a count cannot afford the digests.
 
-**Not tried.** Lanes cut by time would serve instances. A second sum for each lane would show that its difference is one packet, so that it need not be quiet.
-
-**Test.** `CoarseNetwork.Open_N4150_*` shows the first.
+**Tests on the code before.** `CoarseNetwork.N4150_*` was the expected failure. The other new tests were not run on it.

@@ -149,11 +149,6 @@ Run Log::read(uint64_t run) const {
   return result;
 }
 
-size_t Log::tally(uint64_t run, Tallier& tallier, std::vector<Tally>& done) const {
-  tallier.add(summary(run), stored(run).packets, done);
-  return stored(run).packets.size();
-}
-
 Run Log::read_live(uint64_t run) const {
   Run result = read(run);
   if (owner_.role() != Role::kTagger || result.count == 0) return result;

@@ -10,7 +10,6 @@
 #include "tap/packed_packets.h"
 #include "tap/pull.h"
 #include "tap/routed_headers.h"
-#include "tap/tallier.h"
 
 namespace cw::tap {
 
@@ -109,7 +108,9 @@ class alignas(kCacheLine) Log {
   LogStart start_at(uint64_t run) const;
   Run read(uint64_t run) const;
   Run read_live(uint64_t run) const;  // With a tagger's Run::contents.
-  size_t tally(uint64_t run, Tallier& tallier, std::vector<Tally>& done) const;  // Returns its packets.
+  Tally tally(uint64_t run, Tallying wanted) const {
+    return Tally::of(summary(run), stored(run).packets, wanted);
+  }
   Nanos first_time(uint64_t run) const { return stored(run).first; }
 
   Evidence answer(const Question& question) const;

@@ -71,8 +71,7 @@ class Logs {
   LapseLog& lapses() { return lapses_; }
   Role role() const { return role_; }
   uint64_t boot() const { return boot_; }
-  size_t bytes() const { return detail_bytes_ + summary_bytes_ + tally_bytes_; }
-  size_t& tally_bytes() { return tally_bytes_; }     // Its readers' Talliers', which are beside the budget.
+  size_t bytes() const { return detail_bytes_ + summary_bytes_; }
   uint64_t evictions() const { return evictions_; }  // Runs, or their details, lost to the budget.
 
   // `listener` hears when a log begins, ends or opens a run. There is one: the pull service.
@@ -100,7 +99,6 @@ class Logs {
   std::function<void(LogKey)> listener_;
   size_t detail_bytes_ = 0;
   size_t summary_bytes_ = 0;
-  size_t tally_bytes_ = 0;
   uint64_t evictions_ = 0;
 };
 

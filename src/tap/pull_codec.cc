@@ -285,7 +285,7 @@ std::string encode(const Pull& pull) {
     write_position(out, position);
     out.varint(position.settings_version + 1U);
     const std::optional<Tallying>& tallying = position.tallying;
-    out.varint(tallying ? tallying->marks << 2 | (tallying->finds_repeats ? 2 : 0) | 1 : 0);
+    out.varint(tallying ? tallying->marks + 1 : 0);
   });
   write_list(out, pull.release, [&](const Release& position) { write_position(out, position); });
   write_list(out, pull.questions, [&](const Question& question) { write_question(out, question); });
@@ -320,8 +320,8 @@ Result<Pull> decode_pull(std::string_view bytes) {
     auto position = read_position<Subscribe>(in);
     position.settings_version = in.varint() - 1;
     const uint64_t tallying = in.varint();
-    if (tallying >> 2 >= uint64_t{2} * kBackMark) in.fail();
-    if ((tallying & 1) != 0) position.tallying = {static_cast<Marks>(tallying >> 2), (tallying & 2) != 0};
+    if (tallying > uint64_t{2} * kBackMark) in.fail();
+    if (tallying != 0) position.tallying = {static_cast<Marks>(tallying - 1)};
     return position;
   });
   pull.release = read_list(in, room, [&] { return read_position<Release>(in); });
@@ -402,7 +402,7 @@ Result<PullAnswer> decode_pull_answer(std::string_view bytes, size_t room) {
     if ((flags & kHasTallies) == 0) continue;
     answer.news.back().tallies = read_list(in, room, [&] {
       Tally tally = read_tally(in, answer.now);
-      spend(in, room, tally.lanes.size());
+      spend(in, room, tally.weight() - 1);
       return tally;
     });
   }

@@ -98,9 +98,8 @@ void PullService::subscribe(Session& session, const Subscribe& subscription) {
             .key = subscription.key,
             .log = subscription.log,
             .run = subscription.run,
-            .dirty = cursor.dirty};
-  if (subscription.tallying)
-    cursor.tallier = std::make_unique<Tallier>(*subscription.tallying, logs_.tally_bytes());
+            .dirty = cursor.dirty,
+            .tallying = subscription.tallying};
   const std::span<const Logs::Retired> retired = logs_.retired(cursor.key);
   const auto first = std::ranges::find_if(retired, [&](const Logs::Retired& each) {
     return each.log->settings_version() >= subscription.settings_version;
@@ -173,7 +172,6 @@ void PullService::gather_news(const std::vector<Cursor*>& dirty, size_t logs, Pu
   for (Reading& reading : readings) {
     answer.more |= reading.before_unread != kForever || reading.is_retired;
     News& news = reading.news;
-    if (reading.cursor->tallier) reading.cursor->tallier->close(news.tallies);
     const Nanos complete = std::min(reading.before_held, reading.before_unread);
     if (complete != kForever) mark_dirty(*reading.cursor);
     if (complete < answer.through) news.through = complete;
@@ -228,7 +226,6 @@ PullService::Reading PullService::begin_reading(Cursor& cursor, const PullAnswer
   const bool has_other_instances =
       std::exchange(cursor.instances_version, log->instances_version()) != log->instances_version();
   if (!in_log || !cursor.started || has_other_instances) reading.news.start = log->start_at(cursor.run);
-  if ((!in_log || !cursor.started) && cursor.tallier) cursor.tallier->forget();
   if (reading.news.start) reading.news.start->placing = hand_on_placing(cursor);
   if (follows_end && in_log) {
     reading.news.start->follows_end = true;
@@ -255,10 +252,10 @@ bool PullService::Reading::can_read() const {
 void PullService::Reading::read_run(size_t& room) {
   if (!can_read()) return;
   if (room > 0) {
-    // A tally has no more lanes than packets, and it is those that take the time.
     room -=
-        std::min(room, cursor->tallier ? 1 + log->tally(cursor->run++, *cursor->tallier, news.tallies)
-                                       : weight_of(news.runs.emplace_back(log->read_live(cursor->run++))));
+        std::min(room, cursor->tallying
+                           ? news.tallies.emplace_back(log->tally(cursor->run++, *cursor->tallying)).weight()
+                           : weight_of(news.runs.emplace_back(log->read_live(cursor->run++))));
   }
   before_unread = cursor->run < end_run ? log->first_time(cursor->run) - kMicrosecond : kForever;
 }

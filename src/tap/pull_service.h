@@ -52,7 +52,7 @@ class PullService {
     bool started = false;            // A LogStart has been sent since the subscription.
     bool follows_end = false;        // As in the LogStart that is due.
     bool dirty = false;              // It is in its session's list.
-    std::unique_ptr<Tallier> tallier;
+    std::optional<Tallying> tallying;
   };
 
   struct Session {

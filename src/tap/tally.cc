@@ -1,59 +1,76 @@
 #include "tap/tally.h"
 
 #include "tap/run_codec.h"
+#include "tap/steering.h"
 
 namespace cw::tap {
 namespace {
 
-constexpr int64_t kMostInALane = int64_t{1} << 32;
 constexpr Nanos kOldestTally = Nanos{1} << 57;
 constexpr Nanos kNewestTally = 60 * kSecond;  // A tap goes on logging while it answers.
 
-void write_total(Writer& out, const Total& total) {
-  out.varint(total.count);
-  out.fixed(total.sum, kSumBytes);
-}
-
-Total read_total(Reader& in) {
-  const Total total{static_cast<int64_t>(in.varint()), in.fixed(kSumBytes)};
-  if (total.count <= 0 || total.count > kMostInALane) in.fail();
-  return total;
-}
+enum TallyFlag : uint8_t { kIsEvicted = 1, kIsTied = 2 };
 
 }  // namespace
 
-void write_tally(Writer& out, const Tally& tally, Nanos now) {
-  out.varint(tally.runs);
-  for (const Nanos time : {tally.first, tally.last, tally.compared_since})
-    out.zigzag(wrapping_sub(now, time));
-  out.fixed(static_cast<uint8_t>(tally.quality), 1);
-  out.varint(tally.lanes.size());
-  for (const Lane& lane : tally.lanes) {
-    out.varint(lane.number << 1 | (lane.repeats ? 1 : 0));
-    write_total(out, lane.total);
-    out.fixed(lane.marker, kDigestBytes);
-    write_total(out, lane.to_marker);
+Tally Tally::of(Run run, const PackedPackets& packets, Tallying wanted) {
+  Tally tally{.aliases = static_cast<uint32_t>(run.aliases.size())};
+  if (packets.empty()) {
+    tally.stretches.push_back({run.count, run.first, run.last});
+    return tally;
   }
+  tally.ties = std::move(run.ties);
+  tally.names.resize(packets.size());
+  Stretch open{0, packets.first_time(), packets.first_time()};
+  for (size_t index = 0; index < packets.size(); ++index) {
+    const Sighting packet = packets.sighting(index);
+    if (packet.time > open.first + kLongestStretch)
+      tally.stretches.push_back(std::exchange(open, {0, packet.time}));
+    ++open.packets;
+    open.last = packet.time;
+    tally.names[index] = packet.digest | (packet.envelope >> Steering::kMarksAt & wanted.marks) << kMarksAt;
+  }
+  tally.stretches.push_back(open);
+  return tally;
+}
+
+void write_tally(Writer& out, const Tally& tally, Nanos now) {
+  out.fixed((tally.is_evicted() ? kIsEvicted : 0) | (tally.ties.empty() ? 0 : kIsTied), 1);
+  out.varint(tally.aliases);
+  out.varint(tally.stretches.size());
+  for (const Tally::Stretch& stretch : tally.stretches) {
+    out.varint(stretch.packets);
+    out.zigzag(wrapping_sub(now, stretch.first));
+    out.zigzag(wrapping_sub(now, stretch.last));
+  }
+  out.raw(tally.names.data(), tally.names.size() * sizeof(uint64_t));
+  if (!tally.ties.empty()) tally.ties.write(out);
 }
 
 Tally read_tally(Reader& in, Nanos now) {
-  Tally tally{.runs = static_cast<uint32_t>(in.varint())};
-  for (Nanos* time : {&tally.first, &tally.last, &tally.compared_since}) {
+  const auto time = [&] {
     const Nanos age = in.zigzag();
     if (age > kOldestTally || age < -kNewestTally) in.fail();
-    *time = wrapping_sub(now, age);
-  }
-  tally.quality = static_cast<Tally::Quality>(in.fixed(1));
-  if (tally.runs == 0 || tally.first > tally.last || tally.quality > Tally::Quality::kAliased) in.fail();
+    return wrapping_sub(now, age);
+  };
+  const uint64_t flags = in.fixed(1);
+  Tally tally{.aliases = static_cast<uint32_t>(in.varint())};
+  uint64_t packets = 0;
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
-    const uint64_t head = in.varint();
-    const Lane lane{static_cast<uint16_t>(head >> 1), read_total(in), in.fixed(kDigestBytes), read_total(in),
-                    (head & 1) != 0};
-    if (head >> 1 >> Lane::kBits >= 2 * kBackMark || lane.to_marker.count > lane.total.count ||
-        (!tally.lanes.empty() && lane.number <= tally.lanes.back().number))
+    const Tally::Stretch stretch{static_cast<uint32_t>(in.varint()), time(), time()};
+    packets += stretch.packets;
+    if (stretch.first > stretch.last || packets > kMaxListed ||
+        (!tally.stretches.empty() && (stretch.packets == 0 || tally.stretches.front().packets == 0)))
       in.fail();
-    tally.lanes.push_back(lane);
+    tally.stretches.push_back(stretch);
   }
+  if (tally.stretches.empty() || flags > kIsTied || (flags == kIsEvicted && tally.stretches.size() > 1) ||
+      (flags != kIsEvicted && packets * sizeof(uint64_t) > in.left()))
+    in.fail();
+  if (!in.ok() || flags == kIsEvicted) return tally;
+  tally.names.resize(packets);
+  in.raw(tally.names.data(), packets * sizeof(uint64_t));
+  if (flags == kIsTied) tally.ties = Ties::read(in, packets, kMaxListed);
   return tally;
 }
 

@@ -4,61 +4,43 @@
 
 #include "base/legs.h"
 #include "base/wire.h"
-#include "tap/records.h"
+#include "tap/packed_packets.h"
 
-// What a tap gives in place of runs to a verifier that has no time for each packet. Its size does not grow
-// with the rate. See docs/internals/counting.md.
+// What a tap gives in place of a run to a verifier that has no time to judge each packet. See
+// docs/internals/counting.md.
 namespace cw::tap {
 
 // What a reader wants tallied.
 struct Tallying {
-  Marks marks = 0;  // Packets that differ in these (tap/steering.h) are in different lanes.
-  bool finds_repeats = false;
+  Marks marks = 0;  // Those of each packet's (tap/steering.h) that it needs.
 
   bool operator==(const Tallying&) const = default;
 };
 
-// A count of packets, and the sum of their digests under kSumMask.
-struct Total {
-  int64_t count = 0;
-  Sum sum = 0;
-
-  Total operator+(const Total& other) const { return {count + other.count, (sum + other.sum) & kSumMask}; }
-  Total operator-(const Total& other) const { return {count - other.count, (sum - other.sum) & kSumMask}; }
-  bool operator==(const Total&) const = default;
-};
-
-// The packets of one tally that have the same marks, and the same last bits of their digests. Digests are
-// keyed, so no link or tenant knows a packet's lane.
-struct Lane {
-  static constexpr int kBits = 6;
-
-  uint16_t number = 0;
-  Total total;
-  Digest marker = 0;  // The least digest. Two taps often agree on it, wherever their tallies end.
-  Total to_marker;    // Up to and with that packet.
-
-  // Unless set, none of its packets is a copy of one that an earlier tally had since `compared_since`.
-  bool repeats = false;
-
-  Marks marks() const { return number >> kBits; }
-  bool operator==(const Lane&) const = default;
-};
-
-// Consecutive runs of one log.
+// One run, with only the names of its packets and their rough times.
 struct Tally {
-  enum class Quality : uint8_t {
-    kWhole,
-    kEvicted,  // The tap no longer has the packets, so it has no lanes.
-    kAliased,  // A tap above may have logged some with other digests.
+  static constexpr Nanos kLongestStretch = 10 * kMillisecond;
+  static constexpr int kMarksAt = 8 * kDigestBytes;
+
+  // Consecutive packets.
+  struct Stretch {
+    uint32_t packets = 0;
+    Nanos first = 0;
+    Nanos last = 0;
+
+    bool operator==(const Stretch&) const = default;
   };
 
-  uint32_t runs = 0;
-  Nanos first = 0;
-  Nanos last = 0;
-  Nanos compared_since = 0;
-  Quality quality = Quality::kWhole;
-  std::vector<Lane> lanes;  // Those that have a packet, by rising number.
+  // `packets` are the run's, or none if the tap has let them go.
+  static Tally of(Run run, const PackedPackets& packets, Tallying wanted);
+
+  bool is_evicted() const { return names.empty() && stretches.front().packets > 0; }
+  size_t weight() const { return 1 + names.size() + stretches.size() + 2 * ties.size(); }
+
+  std::vector<Stretch> stretches;  // At least one. An empty or evicted run has just one, of any length.
+  std::vector<uint64_t> names;     // Each packet's digest, with its marks above.
+  uint32_t aliases = 0;            // A tap above may have logged so many with other digests.
+  Ties ties;
 
   bool operator==(const Tally&) const = default;
 };

@@ -8,37 +8,52 @@
 
 namespace cw::verify {
 
-// Upper bounds on the deeds of one kind that a hop's counts will show, and that are not to be told as its
-// own.
+// Upper bounds on the deeds of one kind that a hop's logs will show, and that are not to be told as its own.
+// Each serves only for deeds whose time meets its own.
 //
-// A count dates deeds only roughly. So an allowance serves for any that may be from before its end, and the
-// one that ends first is used first. That leaves one for each deed that had one, in whatever order they come.
+// The one that ends first is used first. If deeds come in the order in which their times end, no other choice
+// leaves fewer of them over.
 class Allowances {
  public:
   enum Sort : uint8_t { kUntold, kCongestion };
 
-  void add(Nanos until, uint64_t packets, Sort sort = kUntold) {
-    if (packets > 0) left_[{tap::ceil_to(until, decide::kTick), sort}] += std::min(packets, kMostAtOnce);
+  static constexpr uint64_t kAny = UINT64_MAX;
+
+  void add(Nanos from, Nanos until, uint64_t packets, Sort sort = kUntold) {
+    if (packets == 0) return;
+    int64_t& left = left_[{tap::ceil_to(until, kGrain), tap::floor_to(from, kGrain), sort}];
+    left = std::min(left + static_cast<int64_t>(std::min<uint64_t>(packets, kUnbounded)), kUnbounded);
   }
 
-  // Uses up allowances for at most so many deeds that are not from before `from`, and returns how many by
-  // Sort.
-  std::array<int64_t, 2> take(Nanos from, int64_t packets) {
+  // Uses them up for at most so many deeds of that time, and returns how many by Sort.
+  std::array<int64_t, 2> take(Nanos from, Nanos until, int64_t packets) {
     std::array<int64_t, 2> taken{};
-    for (auto each = left_.lower_bound({from, kUntold}); each != left_.end() && packets > 0;) {
-      const int64_t count = std::min(packets, each->second);
-      taken.at(each->first.second) += count;
+    for (auto each = ending_from(from); each != left_.end() && packets > 0; ++each) {
+      const auto [ends, begins, sort] = each->first;
+      const int64_t count = begins <= until ? std::min(packets, each->second) : 0;
+      taken.at(sort) += count;
       packets -= count;
       each->second -= count;
-      if (each->second == 0) each = left_.erase(each);
     }
     return taken;
   }
 
- private:
-  static constexpr uint64_t kMostAtOnce = UINT32_MAX;
+  // Whether any meets that time, even one that is used up.
+  bool meet(Nanos from, Nanos until) {
+    return std::any_of(ending_from(from), left_.end(),
+                       [&](const auto& each) { return std::get<1>(each.first) <= until; });
+  }
 
-  std::map<std::pair<Nanos, Sort>, int64_t> left_;
+ private:
+  static constexpr Nanos kGrain = 10 * kMillisecond;
+  static constexpr int64_t kUnbounded = int64_t{1} << 60;
+
+  using Left =
+      std::map<std::tuple<Nanos, Nanos, Sort>, int64_t>;  // By their ends, and then their beginnings.
+
+  Left::iterator ending_from(Nanos time) { return left_.lower_bound({time, INT64_MIN, kUntold}); }
+
+  Left left_;
 };
 
 }  // namespace cw::verify

@@ -186,20 +186,24 @@ constexpr Nanos kUnlistedDropsBefore = decide::kTick - decide::kOvertakenLimit;
 
 void write_told_drops(Writer& out, const ToldDrops& told) {
   out.zigzag(tap::ceil_to(told.since, kMillisecond) / kMillisecond);
-  out.varint(told.packets.size());
-  for (const auto& [key, count] : told.packets) {
-    out.zigzag(tap::ceil_to(key.first, kMillisecond) / kMillisecond);
-    out.fixed(key.second, 1);
-    out.varint(std::min<int64_t>(count, UINT32_MAX));
+  for (const ToldDrops::Counts* counts : {&told.packets, &told.ahead}) {
+    out.varint(counts->size());
+    for (const auto& [key, count] : *counts) {
+      out.zigzag(tap::ceil_to(key.first, kMillisecond) / kMillisecond);
+      out.fixed(key.second, 1);
+      out.varint(std::min<int64_t>(count, UINT32_MAX));
+    }
   }
 }
 
 ToldDrops read_told_drops(Reader& in) {
   const auto time = [&] { return read_time(in, kFarthestFromNow / kMillisecond) * kMillisecond; };
   ToldDrops told{time()};
-  for (size_t left = in.count(); left > 0; --left) {
-    const std::pair<Nanos, size_t> key{time(), in.fixed(1)};
-    told.packets[key] = static_cast<uint32_t>(in.varint());
+  for (ToldDrops::Counts* counts : {&told.packets, &told.ahead}) {
+    for (size_t left = in.count(); left > 0; --left) {
+      const std::pair<Nanos, size_t> key{time(), in.fixed(1)};
+      (*counts)[key] = static_cast<uint32_t>(in.varint());
+    }
   }
   return told;
 }

@@ -6,11 +6,12 @@ namespace cw::verify {
 namespace {
 
 constexpr Nanos kReportEvery = kSecond;
-constexpr Nanos kMostCountedAtOnce = 10 * kSecond;  // It takes some milliseconds.
-constexpr Nanos kCountedUpTo = kSecond;             // Within this of the present, it has no backlog.
+constexpr size_t kMostCountedAtOnce = 400'000;  // Names. They take some milliseconds, and fill five answers.
+constexpr Nanos kCountedUpTo = kSecond;         // Within this of the present, it has no backlog.
 
-// A finding that straddles the end of a spell is lost. A lossy hop always has one, so the wait is bounded.
-constexpr Nanos kLongestOvertime = 4 * kSecond;
+// A log that is this far ahead of the count, in names and in time, is not read on for now.
+constexpr size_t kMostNamesWaiting = 500'000;
+constexpr Nanos kLeastLead = 500 * kMillisecond;
 
 }  // namespace
 
@@ -31,15 +32,19 @@ void CoarseReader::on_start(size_t point, const tap::LogStart& start, Nanos offs
   verifier_.start(point, start, offset, feeds_.error_at(point, since, runtime_.now()));
 }
 
-void CoarseReader::on_tallies(size_t point, std::span<const tap::Tally> tallies, Nanos offset) {
-  for (const tap::Tally& tally : tallies)
-    verifier_.add(point, tally, offset, feeds_.error_at(point, tally.first + offset, runtime_.now()));
+void CoarseReader::on_tallies(size_t point, std::vector<tap::Tally> tallies, Nanos offset) {
+  for (tap::Tally& tally : tallies) {
+    const Nanos error = feeds_.error_at(point, tally.stretches.front().first + offset, runtime_.now());
+    verifier_.add(point, std::move(tally), offset, error);
+  }
+  if (!clock_jumped_) count();
 }
 
 bool CoarseReader::tend(Nanos lease_end) {
   if (clock_jumped_) return false;
   const Nanos now = runtime_.now();
-  count(lease_end);
+  lease_end_ = lease_end;
+  count();
   feeds_.find_silent(now, kForever);
   const bool is_held_up = feeds_.stuck(now) || !feeds_.are_all_wanted();
   if (!is_held_up && now < saved_at_ + kReportEvery) return true;
@@ -47,12 +52,11 @@ bool CoarseReader::tend(Nanos lease_end) {
   const bool has_served = verifier_.counted_through() > now - kCountedUpTo &&
                           verifier_.reported_through() > kLongAgo &&
                           (verifier_.has_eased() || verifier_.reported_through() > began_ + options_.spell);
-  served_at_ = has_served ? std::min(served_at_, now) : kForever;
-  return !is_held_up && (!has_served || (verifier_.has_untold() && now < served_at_ + kLongestOvertime));
+  return !is_held_up && !has_served;
 }
 
-void CoarseReader::count(Nanos lease_end) {
-  Nanos through = lease_end;
+void CoarseReader::count() {
+  Nanos through = lease_end_;
   for (size_t point = 0; point < feeds_.size(); ++point) {
     feeds_.read_lapses(point, runtime_.now(), [&](const tap::Lapse& lapse, Nanos offset, Nanos error) {
       verifier_.add(point, lapse, offset, error);
@@ -63,6 +67,10 @@ void CoarseReader::count(Nanos lease_end) {
     through = std::min(through, complete - feeds_.error_at(point, complete, runtime_.now()) - kClockError);
   }
   verifier_.advance(through, std::max(feeds_.unsure_until(), feeds_.doubt_until()), kMostCountedAtOnce);
+  for (size_t point = 0; point < feeds_.size(); ++point) {
+    feeds_.set_reading_of(point, verifier_.names_waiting(point) < kMostNamesWaiting ||
+                                     feeds_.through(point) < verifier_.counted_through() + kLeastLead);
+  }
 }
 
 void CoarseReader::save() {

@@ -27,10 +27,12 @@ class CoarseReader final : private TapLink::Reader {
   // and a ChainVerifier should go on from the list's checkpoint.
   bool tend(Nanos lease_end);
 
+  size_t bytes() const { return verifier_.bytes(); }
+
  private:
   const std::string& tenant() const override { return options_.tenant; }
   void on_start(size_t point, const tap::LogStart& start, Nanos offset) override;
-  void on_tallies(size_t point, std::span<const tap::Tally> tallies, Nanos offset) override;
+  void on_tallies(size_t point, std::vector<tap::Tally> tallies, Nanos offset) override;
   void on_clock_jump() override { clock_jumped_ = true; }
   void on_runs(size_t /*point*/, std::vector<tap::Run> /*runs*/, Nanos /*offset*/) override {}
   void on_evidence(size_t /*point*/, tap::Evidence /*evidence*/) override {}
@@ -40,7 +42,7 @@ class CoarseReader final : private TapLink::Reader {
   void on_held() override {}
   void expect_runs(size_t /*point*/) const override {}
 
-  void count(Nanos lease_end);
+  void count();
   void save();
 
   Runtime& runtime_;
@@ -51,7 +53,7 @@ class CoarseReader final : private TapLink::Reader {
   CoarseVerifier verifier_;
   Nanos began_ = runtime_.now();
   Nanos saved_at_ = kLongAgo;
-  Nanos served_at_ = kForever;  // Since then the spell could have ended.
+  Nanos lease_end_ = kLongAgo;
   bool clock_jumped_ = false;
 };
 

@@ -2,34 +2,50 @@
 
 #include <bit>
 
+#include "verify/recover/untie.h"
+
 namespace cw::verify {
 namespace {
 
-constexpr Nanos kCountEvery = 100 * kMillisecond;
+using decide::Transit;
+
+static_assert(tap::Tally::kMarksAt == Transit::kNoteAt);
+
+constexpr Nanos kCountEvery = 10 * kMillisecond;
+constexpr size_t kNamesForAStep = 100;          // One takes about as long as so many.
 constexpr Nanos kSidesSkew = 2 * kMillisecond;  // A witness may date an entry so much after its exit.
 
 // A tap's stall of up to this is added to every packet's limit. A longer one is a gap.
 constexpr Nanos kShortStall = 250 * kMillisecond;
 
-// A drop is proven so long after its limit, if its lane has had no other. Reports stay behind by as much.
-constexpr Nanos kTimeToProve = 1200 * kMillisecond;
+// So is the width of an exit's time, with the step in which it is counted.
+constexpr Nanos kWidestTime = 2 * kClockError;
+
+// What a function that may drop has held so long is only recalled, which takes far less memory.
+constexpr Nanos kBlockedAfter = 100 * kMillisecond;
 
 // A saved core has had some packets from after its present, so no report ends sooner after it.
 constexpr Nanos kCoreAhead = kSecond;
 
-// A core that follows a count excuses the drops of what entered so soon after its last report.
+// A core that follows a count may excuse the drops of what entered so soon after its last report.
 constexpr Nanos kSeamWidth = 2 * kClockError;
-constexpr Nanos kLongestWaitForSeam = 4 * kSecond;
 
-// The next count reads from so long before the last report, to have its upper bounds by then.
+// An extra packet waits so long to be told. Any entry that it may be the altered form of is then still
+// inside, and on most hops no other of its time is.
+constexpr Nanos kExtraWaits = 400 * kMillisecond;
+
+// The next count reads from so long before the last report, so that it misses nothing after it.
 constexpr Nanos kRunUp = 500 * kMillisecond;
 
-// A function's counts must agree only if it may do nothing, and its settings have not lately changed.
-bool keeps_counts(const recover::Span& span, const decide::Hop& hop, size_t index) {
-  if (hop.kind != decide::Hop::kFunction) return !Layout::is_function(index);
-  const pb::Function& function = span.chain().functions(legs_of(span.chain())[index / 2].function);
-  return span.changes().size() == 1 && hop.legs.empty() && !hop.rules.may_drop && !hop.rules.may_send &&
-         permissions_of(function) == 0;
+// A function may still treat what it holds as its earlier permissions let it.
+bool keeps_permissions(const recover::Span& span, size_t hop) {
+  const int index = legs_of(span.chain())[hop / 2].function;
+  const pb::Function& last = span.chain().functions(index);
+  return std::ranges::all_of(span.changes(), [&](const recover::Change& change) {
+    const pb::Function& earlier = change.chain->functions(index);
+    return earlier.may_drop() == last.may_drop() && earlier.may_send() == last.may_send() &&
+           std::ranges::equal(earlier.allow(), last.allow());
+  });
 }
 
 }  // namespace
@@ -44,23 +60,27 @@ CoarseVerifier::CoarseVerifier(const recover::Span& span, const Checkpoint& save
       shape_(recover::shape_of(span.chain())),
       layout_(span.chain()),
       steering_(tap::Steering::of(span.chain())),
+      code_(*Key::from_bytes(span.chain().key())),
       settings_version_(span.chain().version()),
+      has_one_version_(span.changes().size() == 1),
       hold_(kStallLimit + span.chain().max_delay_us() * kMicrosecond + kShortStall),
       follows_count_(!saved.counted.empty()) {
-  const Marks marks = steering_ ? steering_->marks_in(~Envelope{0}) : 0;
-  for (const decide::Hop& hop : shape_) {
+  for (const decide::Hop& shaped : shape_) {
+    const decide::Rules& rules = shaped.rules;
     const size_t index = hops_.size();
-    hops_.push_back({.is_counted = keeps_counts(span, hop, index)});
-    // Only the lanes with some of the chain's marks are ever used.
-    hops_.back().lanes.resize((marks + 1U) << tap::Lane::kBits);
+    const Nanos kept = hold_ + kWidestTime + (rules.may_drop ? kLateLimit : 0);
+    Hop& hop = hops_.emplace_back(Hop{.kept = kept, .recuts = rules.recuts});
+    if (Layout::is_function(index) && (shaped.kind != decide::Hop::kFunction ||
+                                       (rules.may_drop && rules.may_send) || !keeps_permissions(span, index)))
+      continue;
+    hop.transit.emplace(
+        Transit::Rules{rules.may_drop ? kBlockedAfter : kept, kept, rules.may_drop, rules.may_send});
   }
+  const Marks marks = steering_ ? steering_->marks_in(~Envelope{0}) : 0;
   for (const Layout::Source& listed : layout_.sources()) {
-    Source& source = sources_.emplace_back(Source{.id = listed.id, .wanted = {marks}});
-    for_each_hop(source, kAfter, [&](Hop& hop) { source.wanted.finds_repeats |= hop.is_counted; });
-    for_each_hop(source, kBoth, [&](Hop& hop) {
-      hop.ends.push_back(sources_.size() - 1);
-      hop.is_counted &= !span.lacks_instances(source.id.point);
-    });
+    const Source& source = sources_.emplace_back(Source{.id = listed.id, .wanted = {marks}});
+    if (span.lacks_instances(source.id.point))
+      for_each_hop(source, kBoth, [](Hop& hop) { hop.transit.reset(); });
   }
 }
 
@@ -73,11 +93,6 @@ void CoarseVerifier::for_each_hop(const Source& source, Sides sides, const auto&
   for (; after != 0; after &= after - 1) visit(hops_[std::countr_zero(after)]);
 }
 
-// Until then, a log that loses runs just begins later.
-bool CoarseVerifier::has_begun(const Source& source) const {
-  return source.since < kForever && (source.has_packets || now_ > kLongAgo);
-}
-
 // A bit for each hop.
 uint32_t CoarseVerifier::hops_after(const Source& source, Marks marks) const {
   const size_t point = source.id.point;
@@ -86,73 +101,105 @@ uint32_t CoarseVerifier::hops_after(const Source& source, Marks marks) const {
   return recover::route_of(*steering_, point, Envelope{marks} << tap::Steering::kMarksAt) << point;
 }
 
-void CoarseVerifier::add_gap(const Source& source, Sides sides, Time time) {
-  for_each_hop(source, sides, [&](Hop& hop) {
-    Time* last = hop.gaps.empty() ? nullptr : &hop.gaps.back();
-    if (last == nullptr || time.from < last->from || time.from > last->to + hold_)
-      return hop.gaps.push_back(time);
-    last->to = std::max(last->to, time.to);
+// So many may have left the hop unlogged in that time. One that is joined may be any number that entered.
+void CoarseVerifier::excuse_exits(Hop& hop, Time time, uint64_t packets) const {
+  hop.drops.add(time.lo - hold_, time.hi + kSidesSkew,
+                hop.recuts && packets > 0 ? Allowances::kAny : packets);
+}
+
+// Or may have entered it.
+void CoarseVerifier::excuse_entries(Hop& hop, Time time, uint64_t packets) {
+  hop.injections.add(time.lo, time.hi + hop.kept, hop.recuts && packets > 0 ? Allowances::kAny : packets);
+}
+
+// What a tap missed looks like a drop on the hop above, and an injection on the one below.
+void CoarseVerifier::add_unlogged(const Source& source, Time time, uint64_t packets) {
+  for_each_hop(source, kBefore, [&](Hop& hop) { excuse_exits(hop, time, packets); });
+  for_each_hop(source, kAfter, [&](Hop& hop) { excuse_entries(hop, time, packets); });
+}
+
+// The tap may have missed, lost, held or misdated any number.
+void CoarseVerifier::add_gap(const Source& source, Time time) {
+  for_each_hop(source, kBoth, [&](Hop& hop) {
+    excuse_exits(hop, time, Allowances::kAny);
+    excuse_entries(hop, time, Allowances::kAny);
   });
 }
 
 void CoarseVerifier::start(size_t index, const tap::LogStart& start, Nanos offset, Nanos error) {
   Source& source = sources_[index];
   const Nanos since = start.since > kLongAgo ? start.since + offset + error : kLongAgo;
-  if (const auto present = saved_.present_in(source.id, start.log); present && source.positions.empty())
+  const bool is_first = source.positions.empty();
+  // As when its feed has been paused.
+  if (!is_first && source.positions.back().cursor.log == start.log &&
+      source.positions.back().cursor.run == start.run)
+    return;
+  if (const auto present = saved_.present_in(source.id, start.log); present && is_first)
     told_until_ = std::max(told_until_, *present + offset + error);
   source.is_counted = start.settings_version == settings_version_;
-  if (has_begun(source)) {
-    add_gap(source, kBoth, {source.last, source.is_counted ? since : kForever});
+  if (now_ == kLongAgo && source.waiting.empty()) {
+    source.since = since;
   } else {
-    source.since = source.is_counted ? since : kForever;
+    add_gap(source, {source.last, since});
   }
-  const Nanos time = source.positions.empty() ? kLongAgo : since;
-  source.positions.push_back({time, {source.id, start.log, start.run}, offset});
+  if (source.is_counted && since > kLongAgo) source.last = since - 2 * error;
+  source.positions.push_back({is_first ? kLongAgo : since, {source.id, start.log, start.run}, offset});
 }
 
-void CoarseVerifier::add(size_t index, const tap::Tally& tally, Nanos offset, Nanos error) {
+void CoarseVerifier::add(size_t index, tap::Tally tally, Nanos offset, Nanos error) {
   Source& source = sources_[index];
-  const Time time{tally.first + offset - error - kSidesSkew, tally.last + offset + error};
+  const auto place = [&](Nanos first, Nanos last) {
+    return Time{first + offset - error - kSidesSkew, last + offset + error};
+  };
+  const Time whole = place(tally.stretches.front().first, tally.stretches.back().last);
   Counted next = source.positions.back().cursor;
-  next.run += tally.runs;
-  source.positions.push_back({time.from, next, offset});
+  ++next.run;
+  source.positions.push_back({whole.hi, next, offset});
   if (!source.is_counted) return;
-  if (tally.quality == tap::Tally::Quality::kEvicted && !has_begun(source)) {
-    source.since = std::max(source.since, time.to);
-    return;
+  source.last = whole.lo;
+  if (tally.is_evicted()) {
+    // A witness's ties are gone too, so it may stand for any number.
+    const bool is_witness = source.id.point > 0 && source.id.point < layout_.exit();
+    const bool is_tied = is_witness && shape_[(source.id.point - 1) | 1].rules.rewrites;
+    return add_unlogged(source, whole,
+                        is_tied ? Allowances::kAny : tally.stretches.front().packets + tally.aliases);
   }
-  source.has_packets = true;
-  source.last = time.from;
-  if (tally.quality != tap::Tally::Quality::kWhole) add_gap(source, kBoth, time);
+  for_each_hop(source, kBefore, [&](Hop& hop) {
+    excuse_exits(hop, whole, tally.aliases);
+    hop.injections.add(whole.lo, whole.hi, tally.aliases);
+  });
 
-  int64_t& packets = source.packets_by_second[time.to / kSecond];
-  for (const tap::Lane& lane : tally.lanes) {
-    if ((lane.marks() & ~source.wanted.marks) != 0) continue;
-    packets += lane.total.count;
-    const decide::Balance::Stretch stretch{
-        time.from,          time.to,
-        lane.total.count,   lane.total.sum,
-        lane.marker,        lane.to_marker.count,
-        lane.to_marker.sum, lane.repeats ? kForever : tally.compared_since + offset + error};
-    for_each_hop(source, kBefore, [&](Hop& hop) {
-      if (hop.is_counted) hop.lanes[lane.number].leave(index, stretch);
-    });
-    for (uint32_t after = hops_after(source, lane.marks()); after != 0; after &= after - 1) {
-      if (Hop& hop = hops_[std::countr_zero(after)]; hop.is_counted)
-        hop.lanes[lane.number].enter(index, stretch);
-    }
+  const recover::InnerNames inner =
+      tally.ties.empty() ? recover::InnerNames()
+                         : recover::inner_names(tally.ties, source.id.point % 2 == 0, code_, tally.names);
+  auto next_inner = inner.begin();
+  for (uint32_t first = 0; const tap::Tally::Stretch& listed : tally.stretches) {
+    if (listed.packets == 0) continue;
+    Stretch& stretch = source.waiting.emplace_back(Stretch{place(listed.first, listed.last)});
+    const auto names = std::span(tally.names).subspan(first, listed.packets);
+    first += listed.packets;
+    stretch.names.assign(names.begin(), names.end());
+    if (!tally.ties.empty()) stretch.inner.emplace();
+    for (; next_inner != inner.end() && next_inner->first < first; ++next_inner)
+      stretch.inner->push_back(next_inner->second);
+    // The limits allow for no wider time, nor for one that the count has passed.
+    if (stretch.time.hi - stretch.time.lo + 2 * kCountEvery > kWidestTime || stretch.time.lo <= now_)
+      add_gap(source, {stretch.time.lo, std::max(stretch.time.hi, now_)});
+    source.names_waiting += names.size();
+    busiest_second_ =
+        std::max(busiest_second_, source.packets_by_second[stretch.time.hi / kSecond] += listed.packets);
   }
-  busiest_second_ = std::max(busiest_second_, packets);
 }
 
-// What a tap missed looks like a drop on the hop above, and an injection on the one below.
 void CoarseVerifier::add(size_t index, const tap::Lapse& lapse, Nanos offset, Nanos error) {
   using enum tap::Lapse::Kind;
   Source& source = sources_[index];
   if (!gaps_.concerns(source.id, lapse)) return;
   const Time time{lapse.from + offset - error - kSidesSkew, lapse.to + offset + error};
-  const auto excuse_drops = [&](Sides sides, Allowances::Sort sort = Allowances::kUntold) {
-    for_each_hop(source, sides, [&](Hop& hop) { hop.drops.add(time.to + kSidesSkew, lapse.packets, sort); });
+  const auto excuse_drops = [&](Sides sides, Allowances::Sort sort) {
+    for_each_hop(source, sides, [&](Hop& hop) {
+      hop.drops.add(time.lo - hold_, time.hi + kSidesSkew, lapse.packets, sort);
+    });
   };
   switch (lapse.kind) {
     case kOverloaded:
@@ -161,93 +208,179 @@ void CoarseVerifier::add(size_t index, const tap::Lapse& lapse, Nanos offset, Na
       return;
     case kCongested:
       return excuse_drops(kAfter, Allowances::kCongestion);
+    case kSendFailed:
+      return excuse_drops(kAfter, Allowances::kUntold);
     case kStall:
-      source.stall = time.from > source.stall.to
+      source.stall = time.lo > source.stall.hi
                          ? time
-                         : Time{std::min(source.stall.from, time.from), std::max(source.stall.to, time.to)};
-      if (source.stall.to - source.stall.from > kShortStall) add_gap(source, kBoth, source.stall);
+                         : Time{std::min(source.stall.lo, time.lo), std::max(source.stall.hi, time.hi)};
+      if (source.stall.hi - source.stall.lo > kShortStall) add_gap(source, source.stall);
       return;
     case kOverflow:
     case kUnchecked:
-      return excuse_drops(kBefore);
-    case kSendFailed:
-      return excuse_drops(kAfter);
+      return for_each_hop(source, kBefore, [&](Hop& hop) { excuse_exits(hop, time, lapse.packets); });
     case kUnlogged:
     case kDoubt:
-      for_each_hop(source, kAfter, [&](Hop& hop) { hop.injections.add(time.to + hold_, lapse.packets); });
-      return excuse_drops(kBefore);
+      return add_unlogged(source, time, lapse.packets);
     case kUnwatched:
     case kRemoved:
-      return add_gap(source, kBoth, time);
+      return add_gap(source, time);
   }
 }
 
-// If no log goes on from the checkpoint, none has a drop that was told.
+// If no log goes on from the checkpoint, none has a deed that was told.
 void CoarseVerifier::follow_saved() {
   if (told_until_ > kLongAgo) told_drops_ = saved_.told_drops.shifted(told_until_);
   // The saved core goes on after the count, and tells what it had proven.
+  std::optional<decide::Core> core;
   if (told_until_ > kLongAgo && !follows_count_) {
-    if (const Result<decide::Core> core = decide::Core::load(shape_, told_until_, saved_.core)) {
-      for (const auto& [hop, entry] : core->untold_losses()) told_drops_.add(hop, entry.hi, 1);
+    if (Result<decide::Core> loaded = decide::Core::load(shape_, told_until_, saved_.core)) {
+      core.emplace(std::move(*loaded));
+      for (const auto& [hop, entry] : core->untold(false)) {
+        told_drops_.add(hop, entry.hi, 1);
+        ++unpaired_drops_;
+        paired_at_ = told_until_;
+      }
+      for (const auto& [hop, exit] : core->untold(true))
+        told_drops_.add(hop | ToldDrops::kInjected, exit.hi, 1);
     }
   }
+  const bool has_names =
+      core && has_one_version_ && saved_.place.renaming.next_key == 0 && saved_.leftovers.parts.empty();
   saved_ = {};
+  for (size_t index = 0; index < hops_.size(); ++index) {
+    Hop& hop = hops_[index];
+    hop.drops.add(kLongAgo, told_drops_.since, Allowances::kAny);
+    hop.told_injections.add(kLongAgo, told_until_ - ToldDrops::kInjectionsReach, Allowances::kAny);
+    if (!hop.transit) continue;
+    hop.transit->advance(now_, deeds_);
+    if (Layout::is_function(index)) follow_function(index, has_names ? &*core : nullptr);
+  }
   for (const auto& [key, packets] : told_drops_.packets) {
-    if (key.second < hops_.size()) hops_[key.second].drops.add(key.first, packets);
+    const size_t hop = key.second & ~ToldDrops::kInjected;
+    if (hop < hops_.size())
+      (hop == key.second ? hops_[hop].drops : hops_[hop].told_injections).add(kLongAgo, key.first, packets);
+  }
+  for (const Source& source : sources_) {
+    const Time before{kLongAgo, source.since};
+    if (before.hi == kLongAgo) continue;
+    for_each_hop(source, kBefore, [&](Hop& hop) { excuse_exits(hop, before, Allowances::kAny); });
+    // The core has said what a function held at its present.
+    if (has_names && source.id.point % 2 == 1 && source.id.point < layout_.exit() &&
+        shape_[source.id.point].rules.may_drop && before.hi < told_until_ - kClockError)
+      continue;
+    for_each_hop(source, kAfter, [&](Hop& hop) { excuse_entries(hop, before, Allowances::kAny); });
   }
 }
 
-void CoarseVerifier::advance(Nanos through, Nanos doubt_until, Nanos most) {
+// A function may let go what it blocked before the logs begin, even if it may no longer drop.
+void CoarseVerifier::follow_function(size_t index, const decide::Core* core) {
+  if (core == nullptr) return;
+  Hop& hop = hops_[index];
+  const int number = static_cast<int>(index);
+  const decide::Late held = core->held({&number, 1});
+  Nanos any_until = std::max(held.any_until, held.unlogged_until);
+  for (const auto& [name, until] : held.named) {
+    // Its witness may no longer know what such a packet was before it was rewritten.
+    const bool is_named = shape_[index].rules.may_drop && !shape_[index].rules.rewrites;
+    is_named ? hop.transit->recall(name) : void(any_until = std::max(any_until, until));
+  }
+  if (shape_[index].rules.may_drop) any_until = std::max(any_until, core->troubled_until());
+  hop.injections.add(kLongAgo, any_until + kWidestTime, Allowances::kAny);
+}
+
+void CoarseVerifier::advance(Nanos through, Nanos doubt_until, size_t most) {
+  if (through <= kLongAgo) return;
   if (std::ranges::any_of(sources_, [](const Source& each) { return each.positions.empty(); })) return;
   if (now_ == kLongAgo) {
-    follow_saved();
     now_ = std::min(through, told_until_ > kLongAgo ? told_until_ : through) - 2 * hold_;
+    follow_saved();
   }
-  for (; now_ + kCountEvery <= through && most > 0; most -= kCountEvery) {
-    now_ += kCountEvery;
-    for (size_t index = 0; index < hops_.size(); ++index) count(index, doubt_until);
+  for (const Source& source : sources_) {
+    if (doubt_until > doubt_until_) add_gap(source, {kLongAgo, doubt_until});
+    if (!source.is_counted) add_gap(source, {source.last, through});
+  }
+  doubt_until_ = std::max(doubt_until_, doubt_until);
+  for (size_t work = 0; now_ + kCountEvery <= through && work < most;) work += kNamesForAStep + step();
+}
+
+// Returns how many names it has counted.
+size_t CoarseVerifier::step() {
+  now_ += kCountEvery;
+  for (size_t index = 0; index < hops_.size(); ++index) {
+    if (hops_[index].transit) hops_[index].transit->advance(now_, deeds_);
+    weigh(index);
+  }
+  for (Source& source : sources_) {
+    for (; source.entered < source.waiting.size() && source.waiting[source.entered].time.lo <= now_;
+         ++source.entered)
+      enter(source, source.waiting[source.entered]);
+  }
+  size_t names = 0;
+  for (Source& source : sources_) {
+    for (; source.entered > 0 && source.waiting.front().time.hi <= now_; --source.entered) {
+      const Stretch& stretch = source.waiting.front();
+      const bool leaves_function = source.id.point % 2 == 0 && stretch.inner;
+      for_each_hop(source, kBefore, [&](Hop& hop) {
+        if (!hop.transit) return;
+        hop.transit->leave(leaves_function ? *stretch.inner : stretch.names, stretch.time,
+                           hop.injections.meet(stretch.time.lo, now_), deeds_);
+        weigh(source.id.point - 1);
+      });
+      names += stretch.names.size();
+      source.names_waiting -= stretch.names.size();
+      source.waiting.pop_front();
+    }
+  }
+  return names;
+}
+
+void CoarseVerifier::enter(const Source& source, const Stretch& stretch) {
+  const auto give = [&](uint32_t hops, std::span<const uint64_t> names) {
+    for (; hops != 0; hops &= hops - 1) {
+      Hop& hop = hops_[std::countr_zero(hops)];
+      if (hop.transit) excuse_entries(hop, stretch.time, hop.transit->enter(names, stretch.time));
+    }
+  };
+  if (!steering_ || source.id.point % 2 == 1)
+    return give(hops_after(source, 0),
+                source.id.point % 2 == 1 && stretch.inner ? *stretch.inner : stretch.names);
+  std::array<std::vector<uint64_t>, size_t{2} * kBackMark> by_marks;
+  for (const uint64_t name : stretch.names)
+    by_marks[name >> Transit::kNoteAt & source.wanted.marks].push_back(name);
+  for (size_t marks = 0; marks < by_marks.size(); ++marks) {
+    if (!by_marks[marks].empty()) give(hops_after(source, marks), by_marks[marks]);
   }
 }
 
-void CoarseVerifier::count(size_t index, Nanos doubt_until) {
+// Takes the hop's allowances off `deeds_`.
+void CoarseVerifier::weigh(size_t index) {
   Hop& hop = hops_[index];
-  // What a tap missed may be inside the hop for its whole limit.
-  std::erase_if(hop.gaps, [&](const Time& gap) { return gap.to < now_ - hold_ - 2 * kCountEvery; });
-  if (!hop.is_counted) return;
-  decide::Balance::Rules rules{hold_, doubt_until, told_until_, told_drops_.since};
-  for (const size_t end : hop.ends) rules.logged_since = std::max(rules.logged_since, sources_[end].since);
-  const bool is_blind = now_ < rules.logged_since ||
-                        std::ranges::any_of(hop.gaps, [&](const Time& gap) { return gap.from <= now_; });
-  std::vector<decide::Balance::Deeds> deeds;
-  for (size_t lane = 0; lane < hop.lanes.size(); ++lane) {
-    const auto marks = static_cast<Marks>(lane >> tap::Lane::kBits);
-    if ((marks & ~sources_.front().wanted.marks) != 0) continue;
-    is_blind ? hop.lanes[lane].pass(now_, rules) : hop.lanes[lane].advance(now_, rules, deeds);
-    for (decide::Balance::Deeds& each : std::exchange(deeds, {})) {
-      const bool is_drop = each.kind == Kind::kDrop;
-      const auto [untold, congested] = (is_drop ? hop.drops : hop.injections).take(each.from, each.packets);
-      each.packets -= untold;
-      if (each.packets == 0) continue;
-      if (is_drop) {
-        unpaired_drops_ = (now_ > dropped_at_ + 2 * hold_ ? 0 : unpaired_drops_) + each.packets;
-        dropped_at_ = now_;
-      }
-      found_.push_back({index, marks, each, congested});
-    }
+  for (Deeds& deeds : deeds_) {
+    const auto take = [&](Allowances& allowances) {
+      const auto [untold, congested] = allowances.take(deeds.time.lo, deeds.time.hi, deeds.packets);
+      deeds.packets -= untold;
+      return congested;
+    };
+    deeds.note &= sources_.front().wanted.marks;
+    if (deeds.kind == Kind::kInject) take(hop.told_injections);
+    const int64_t congested = take(deeds.kind == Kind::kDrop ? hop.drops : hop.injections);
+    if (deeds.packets > 0) found_.push_back({index, deeds, congested});
   }
+  deeds_.clear();
 }
 
 // A count cannot tell a drop from one half of a change or a detour, nor an injection from a late packet.
 Finding CoarseVerifier::finding_of(const Found& found) const {
-  const bool back = (found.marks & kBackMark) != 0;
+  const bool back = (found.deeds.note & kBackMark) != 0;
   const bool is_drop = found.deeds.kind == Kind::kDrop;
-  Finding finding{.kind = found.deeds.kind, .where = layout_.hop_name(found.hop, back, found.marks)};
+  Finding finding{.kind = found.deeds.kind, .where = layout_.hop_name(found.hop, back, found.deeds.note)};
   finding.others.push_back({Kind::kModify, finding.where});
   if (!is_drop) finding.others.push_back({Kind::kDrop, finding.where});
   if (!Layout::is_function(found.hop) && (is_drop ? found.hop + 2 < hops_.size() : found.hop >= 2)) {
     const size_t first = is_drop ? found.hop : found.hop - 2;
     finding.others.push_back(
-        {Kind::kReroute, layout_.where(Kind::kReroute, first, first + 2, back, found.marks)});
+        {Kind::kReroute, layout_.where(Kind::kReroute, first, first + 2, back, found.deeds.note)});
   }
   // Nor does it say how its packets were addressed.
   if (!Layout::is_function(found.hop) && layout_.has_receivers())
@@ -255,11 +388,13 @@ Finding CoarseVerifier::finding_of(const Found& found) const {
   return finding;
 }
 
-void CoarseVerifier::tell(const Found& found, Stray& stray) {
-  const decide::Balance::Deeds& deeds = found.deeds;
+// An extra packet is a sequel if a drop may be its other half, or one of `still_owed` packets may turn out
+// so.
+void CoarseVerifier::tell(const Found& found, int64_t still_owed, Stray& stray) {
+  const Deeds& deeds = found.deeds;
   int64_t packets = std::min<int64_t>(deeds.packets, INT32_MAX);
   const auto take = [&](int64_t most) {
-    const int64_t taken = std::min(packets, most);
+    const int64_t taken = std::clamp<int64_t>(most, 0, packets);
     packets -= taken;
     return taken;
   };
@@ -269,57 +404,52 @@ void CoarseVerifier::tell(const Found& found, Stray& stray) {
     finding.congestion = congestion;
     if (count > 0) stray.notes.add(std::move(finding));
   };
+  told_drops_.add(ToldDrops::key_of(found.hop, deeds.kind), deeds.time.hi, packets);
+  told_ahead_.add_ahead(found.hop, deeds.kind, deeds.time.hi, packets);
+  if (now_ > paired_at_ + 2 * hold_) unpaired_drops_ = 0;
   if (deeds.kind == Kind::kDrop) {
-    told_drops_.add(found.hop, deeds.until, packets);
+    unpaired_drops_ += packets;
+    paired_at_ = now_;
     add(take(found.congested), false, true);
   } else {
     stray.notes.extras += packets;
-    const int64_t paired = now_ <= dropped_at_ + 2 * hold_ ? take(unpaired_drops_) : 0;
+    const int64_t paired = take(unpaired_drops_ + still_owed);
     unpaired_drops_ -= paired;
+    if (paired > 0) paired_at_ = now_;
     add(paired, true, false);
   }
   add(packets, false, false);
-  stray.first = std::min(stray.first, deeds.from);
-  stray.last = std::max(stray.last, deeds.until + (deeds.kind == Kind::kDrop ? hold_ : 0));
+  stray.first = std::min(stray.first, deeds.time.lo);
+  stray.last = std::max(stray.last, deeds.time.hi + (deeds.kind == Kind::kDrop ? hold_ : 0));
 }
 
-// A core goes on from a report, and tells the later drops. So no drop should be left that may lie on either
-// side of it, whether it is proven or yet to be. One that an earlier report has cut through holds up no
-// other.
-std::optional<Nanos> CoarseVerifier::next_moment() const {
-  const Nanos last = std::max(reported_through_, told_until_);
-  const Nanos earliest =
-      std::max({last + 1, told_until_ + (follows_count_ ? 0 : kCoreAhead), told_drops_.last()});
-  const Nanos latest = now_ - hold_ - kTimeToProve;
-  if (now_ == kLongAgo || latest < earliest) return std::nullopt;
-  Nanos moment = latest;
-  const auto keep_before = [&](Nanos from) {
-    if (from >= last) moment = std::min(moment, from - kSeamWidth);
-  };
-  for (const Hop& hop : hops_) {
-    for (const decide::Balance& lane : hop.lanes) keep_before(lane.drops_untold_since());
-  }
-  std::vector<Found> drops = found_;
-  std::ranges::sort(drops, std::greater(), [](const Found& each) { return each.deeds.until; });
-  for (const Found& each : drops) {
-    if (each.deeds.kind == Kind::kDrop && each.deeds.until > moment) keep_before(each.deeds.from);
-  }
-  if (moment >= earliest) return moment;
-  return latest >= earliest + kLongestWaitForSeam ? std::optional(latest) : std::nullopt;
-}
-
+// Whoever goes on from a report excuses the drops of its first kSeamWidth, and the injections of its first
+// shadow. The count has found both by now, so it tells them, and lists them as told.
 std::optional<CoarseVerifier::Report> CoarseVerifier::take_report() {
-  const Nanos moment = next_moment().value_or(kLongAgo);
-  if (moment == kLongAgo) return std::nullopt;
+  const Nanos moment = now_ - hold_ - kWidestTime - decide::kTransitGrain - kSeamWidth;
+  if (now_ == kLongAgo ||
+      moment <= std::max(reported_through_, told_until_ + (follows_count_ ? 0 : kCoreAhead)))
+    return std::nullopt;
   reported_through_ = moment;
   Report report;
+  std::ranges::stable_partition(found_, [](const Found& each) { return each.deeds.kind == Kind::kDrop; });
+  std::optional<int64_t> still_owed;
   std::erase_if(found_, [&](const Found& found) {
-    if (found.deeds.until > moment) return false;
-    tell(found, report.stray);
+    const bool is_extra = found.deeds.kind == Kind::kInject;
+    if (is_extra && found.deeds.time.hi > now_ - kExtraWaits) return false;
+    if (is_extra && !still_owed) {
+      still_owed = 0;
+      for (const Hop& hop : hops_)
+        *still_owed += hop.transit ? hop.transit->owed_since(now_ - kExtraWaits) : 0;
+    }
+    tell(found, still_owed.value_or(0), report.stray);
     return true;
   });
   told_drops_.forget_out_of_reach(moment);
-  report.told_drops = told_drops_.saved_at(moment);
+  told_ahead_.forget_ahead_before(moment - kSeamWidth);
+  ToldDrops told = told_drops_;
+  for (const auto& [key, packets] : told_ahead_.ahead) told.ahead[key] += packets;
+  report.told_drops = told.saved_at(moment);
   for (Source& source : sources_) {
     std::deque<Position>& positions = source.positions;
     while (positions.size() > 1 && positions[1].time <= moment - kRunUp) positions.pop_front();
@@ -336,6 +466,13 @@ bool CoarseVerifier::has_eased() const {
     return std::ranges::all_of(source.packets_by_second,
                                [&](const auto& second) { return 2 * second.second <= busiest_second_; });
   });
+}
+
+size_t CoarseVerifier::bytes() const {
+  size_t bytes = 0;
+  for (const Source& source : sources_) bytes += source.names_waiting * sizeof(uint64_t);
+  for (const Hop& hop : hops_) bytes += hop.transit ? hop.transit->bytes() : 0;
+  return bytes;
 }
 
 }  // namespace cw::verify

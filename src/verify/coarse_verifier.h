@@ -3,7 +3,8 @@
 #include <deque>
 #include <map>
 
-#include "decide/balance.h"
+#include "decide/transit.h"
+#include "packet/field_code.h"
 #include "tap/pull.h"
 #include "verify/allowances.h"
 #include "verify/checkpoint.h"
@@ -28,42 +29,36 @@ class CoarseVerifier {
   tap::Tallying wanted_of(size_t index) const { return sources_[index].wanted; }
 
   void start(size_t index, const tap::LogStart& start, Nanos offset, Nanos error);
-  void add(size_t index, const tap::Tally& tally, Nanos offset, Nanos error);
+  void add(size_t index, tap::Tally tally, Nanos offset, Nanos error);
   void add(size_t index, const tap::Lapse& lapse, Nanos offset, Nanos error);
 
   // Every log is surely complete up to `through`. Before `doubt_until` the timeline is not to be trusted.
-  // It gets no further than `most` in one call.
-  void advance(Nanos through, Nanos doubt_until, Nanos most = kForever);
+  // It stops soon after `most` names.
+  void advance(Nanos through, Nanos doubt_until, size_t most = SIZE_MAX);
   Nanos counted_through() const { return now_; }
+  size_t names_waiting(size_t index) const { return sources_[index].names_waiting; }
+  size_t bytes() const;
 
-  // The findings up to one moment, and where the logs go on after it. Both must be saved together.
+  // The findings up to somewhat past one moment, and where the logs go on after that. Both must be saved
+  // together.
   struct Report {
     Stray stray;  // Its times are on the timeline.
     std::vector<Counted> counted;
     ToldDrops told_drops;
   };
 
-  // Nothing until it has counted past what the checkpoint had, nor for a while if a drop may lie on either
-  // side of each moment since the last.
+  // Nothing until it has counted past what the checkpoint had.
   std::optional<Report> take_report();
 
   Nanos reported_through() const { return reported_through_; }
-
-  // Whether it has found deeds that may be from before that time, and has yet to report them.
-  bool has_untold() const {
-    return std::ranges::any_of(found_,
-                               [this](const Found& each) { return each.deeds.from < reported_through_; });
-  }
 
   // Whether, since a second before that time, no log has had half of its busiest one's most packets in a
   // second.
   bool has_eased() const;
 
  private:
-  struct Time {
-    Nanos from = kLongAgo;
-    Nanos to = kLongAgo;
-  };
+  using Time = decide::Transit::Time;
+  using Deeds = decide::Transit::Deeds;
 
   struct Position {
     Nanos time;  // Nothing after it is earlier.
@@ -71,31 +66,39 @@ class CoarseVerifier {
     Nanos offset;
   };
 
+  // Packets of one log, on their way into the count.
+  struct Stretch {
+    Time time;
+    std::vector<uint64_t> names;
+    std::optional<std::vector<uint64_t>> inner;  // Their names inside the tap's function, if those differ.
+  };
+
   struct Source {
     decide::Source id;
     tap::Tallying wanted;
-    bool is_counted = false;   // Its log is of the right settings.
-    bool has_packets = false;  // It has given a tally with its packets.
-    Nanos since = kForever;
-    Nanos last = kLongAgo;
-    Time stall;
+    bool is_counted = false;  // Its log is of the right settings.
+    Nanos since = kLongAgo;   // It has given no packet before this.
+    Nanos last = kLongAgo;    // It has given every packet before this.
+    Time stall{kLongAgo, kLongAgo};
     std::deque<Position> positions;  // The first has been reported.
+    std::deque<Stretch> waiting;
+    size_t entered = 0;  // So many of those have entered the hops below, and have yet to leave the one above.
+    size_t names_waiting = 0;
     std::map<int64_t, int64_t> packets_by_second;
   };
 
   struct Hop {
-    bool is_counted = false;
-    std::vector<size_t> ends;  // The sources that send into it or take from it.
-    std::vector<Time> gaps;
-    Allowances drops;
-    Allowances injections;
-    std::vector<decide::Balance> lanes;  // By number.
+    std::optional<decide::Transit> transit;  // None if it is not counted.
+    Nanos kept = 0;                          // As in its rules.
+    bool recuts = false;
+    Allowances drops;       // By the times of entry.
+    Allowances injections;  // For the packets that entered unlogged, so these make a shadow.
+    Allowances told_injections;
   };
 
   struct Found {
     size_t hop;
-    Marks marks;
-    decide::Balance::Deeds deeds;
+    Deeds deeds;
     int64_t congested;  // So many of them.
   };
 
@@ -103,12 +106,16 @@ class CoarseVerifier {
 
   void for_each_hop(const Source& source, Sides sides, const auto& visit);
   uint32_t hops_after(const Source& source, Marks marks) const;
-  bool has_begun(const Source& source) const;
-  void add_gap(const Source& source, Sides sides, Time time);
+  void excuse_exits(Hop& hop, Time time, uint64_t packets) const;
+  static void excuse_entries(Hop& hop, Time time, uint64_t packets);
+  void add_unlogged(const Source& source, Time time, uint64_t packets);
+  void add_gap(const Source& source, Time time);
   void follow_saved();
-  std::optional<Nanos> next_moment() const;
-  void count(size_t index, Nanos doubt_until);
-  void tell(const Found& found, Stray& stray);
+  void follow_function(size_t index, const decide::Core* core);
+  size_t step();
+  void enter(const Source& source, const Stretch& stretch);
+  void weigh(size_t index);
+  void tell(const Found& found, int64_t still_owed, Stray& stray);
   Finding finding_of(const Found& found) const;
 
   Checkpoint saved_;    // Until it has begun.
@@ -116,19 +123,24 @@ class CoarseVerifier {
   decide::Chain shape_;
   Layout layout_;
   std::unique_ptr<const tap::Steering> steering_;
+  packet::FieldCode code_;
   uint32_t settings_version_;
+  bool has_one_version_;
   Nanos hold_;
   std::vector<Source> sources_;
   std::vector<Hop> hops_;
+  std::vector<Deeds> deeds_;  // Of one hop, until they are weighed.
   std::vector<Found> found_;
   Nanos now_ = kLongAgo;
+  Nanos doubt_until_ = kLongAgo;
   Nanos told_until_ = kLongAgo;  // The injections before this may have been told.
   ToldDrops told_drops_{kLongAgo};
+  ToldDrops told_ahead_;  // Only its `ahead`, which are this count's own.
   bool follows_count_;
   Nanos reported_through_ = kLongAgo;
   int64_t busiest_second_ = 0;
-  int64_t unpaired_drops_ = 0;
-  Nanos dropped_at_ = kLongAgo;
+  int64_t unpaired_drops_ = 0;  // Less the injections that were paired with packets still inside.
+  Nanos paired_at_ = kLongAgo;  // When that last changed.
 };
 
 }  // namespace cw::verify

@@ -12,13 +12,15 @@ namespace cw::verify {
 // drop among its first packets.
 class RunUp {
  public:
-  explicit RunUp(LogId log = 0) : log_(log) {}
+  // `saved` is where the checkpoint's began. It serves until the replay has come far enough.
+  explicit RunUp(LogId log = 0, uint64_t saved = UINT64_MAX) : log_(log), saved_(saved) {}
 
   // `present` is the core's.
   void note(const recover::SentRun& sent, Nanos present) {
-    if (sent.new_log != 0) *this = RunUp(sent.new_log);
+    if (sent.new_log != 0 && sent.new_log != log_) *this = RunUp(sent.new_log);
     const Nanos time = sent.last + sent.offset;
     if (sent.count == 0 || (!starts_.empty() && time < starts_.back().time + kGrain)) return;
+    if (first_in_reach(present) != starts_.begin()) saved_ = UINT64_MAX;
     starts_.erase(starts_.begin(), first_in_reach(present));
     starts_.push_back({time, sent.run});
   }
@@ -26,7 +28,8 @@ class RunUp {
   // How many runs before that one.
   uint64_t before(LogId log, uint64_t run, Nanos present) const {
     const auto first = first_in_reach(present);
-    return log == log_ && first != starts_.end() ? run - std::min(run, first->run) : 0;
+    const uint64_t saved = first == starts_.begin() ? saved_ : run;
+    return log == log_ ? run - std::min({run, saved, first != starts_.end() ? first->run : run}) : 0;
   }
 
  private:
@@ -42,6 +45,7 @@ class RunUp {
   }
 
   LogId log_;
+  uint64_t saved_;
   std::vector<Start> starts_;
 };
 

@@ -1,11 +1,9 @@
-// Plays generated links through real talliers to a CoarseVerifier.
+// Plays generated links through real tallies to a CoarseVerifier.
 #include "verify/coarse_verifier.h"
 
 #include <gmock/gmock.h>
 
 #include <random>
-
-#include "tap/tallier.h"
 
 namespace cw::verify::coarse_verifier_test {
 namespace {
@@ -23,7 +21,7 @@ struct Link {
   int junk = 0;     // For each packet, for two seconds.
   int streams = 0;  // Of copies. Each overtakes, or is overtaken, by just the time between them.
   bool misses = false;
-  size_t remembered = tap::Tallier::kMostInGeneration;
+  int instances = 1;  // At each end. Copies take any.
   Nanos deeds_from = 7 * kSecond;
 };
 
@@ -42,10 +40,20 @@ class Played {
     pb::Chain chain;
     chain.mutable_tagger()->set_node("a");
     chain.mutable_exit()->set_node("b");
+    chain.set_key(std::string(Key::kSize, 'k'));
+    for (int instance = 1; instance < link_.instances; ++instance) {
+      for (pb::Tap* tap : {chain.add_more_taggers(), chain.add_more_exits()}) tap->set_instance(instance);
+    }
     CoarseVerifier verifier(chain, {});
-    for (size_t end = 0; end < ends_.size(); ++end) verifier.start(end, {.log = 1}, 0, kError);
-    verifier.advance(0, kLongAgo);
-    for (size_t end = 0; end < ends_.size(); ++end) give(end, verifier);
+    std::vector<std::vector<Sighting>> logs(2 * link_.instances);
+    for (size_t end = 0; end < ends_.size(); ++end) {
+      for (const Sighting& each : ends_.at(end))
+        logs[end * link_.instances + random_() % link_.instances].push_back(each);
+    }
+    for (size_t log = 0; log < logs.size(); ++log)
+      verifier.start(log, {.log = 1, .since = kLongAgo}, 0, kError);
+    verifier.advance(-kSecond, kLongAgo);
+    for (size_t log = 0; log < logs.size(); ++log) give(log, logs[log], verifier);
     verifier.advance(kLength + 12 * kSecond, kLongAgo);
     Verdict verdict{.flow = kStrayFlow};
     verifier.take_report().value().stray.notes.tell_findings(verdict);
@@ -83,8 +91,7 @@ class Played {
     return junk;
   }
 
-  void give(size_t end, CoarseVerifier& verifier) {
-    std::vector<Sighting>& packets = ends_.at(end);
+  void give(size_t end, std::vector<Sighting>& packets, CoarseVerifier& verifier) {
     std::ranges::stable_sort(packets, {}, &Sighting::time);
     if (link_.misses) {
       const Nanos from = between(0, kLength);
@@ -96,9 +103,6 @@ class Played {
                    0, kError);
     }
     const Nanos offset = between(-kError, kError);
-    size_t bytes = 0;
-    tap::Tallier tallier(verifier.wanted_of(end), bytes, link_.remembered);
-    std::vector<tap::Tally> tallies;
     for (auto next = packets.begin(); next != packets.end();) {
       tap::Run run{.first = next->time};
       tap::PackedPackets packed;
@@ -108,10 +112,8 @@ class Played {
         packed.add(*next, {});
         run.last = next->time;
       }
-      tallier.add(run, packed, tallies);
+      verifier.add(end, tap::Tally::of(run, packed, verifier.wanted_of(end)), offset, kError);
     }
-    tallier.close(tallies);
-    for (const tap::Tally& tally : tallies) verifier.add(end, tally, offset, kError);
   }
 
   Link link_;
@@ -135,11 +137,14 @@ TEST_P(AnyLink, IsNeverToldOfMoreThanItDid) {
                     maybe(3),
                     maybe(30),
                     maybe(2) != 0,
-                    maybe(2) != 0 ? 5000 : tap::Tallier::kMostInGeneration,
+                    1 + maybe(3),
                     maybe(7) * kSecond};
     const Told told = Played(link).play();
     EXPECT_LE(told.drops, link.drops) << seed;
     EXPECT_LE(told.injections, link.injections + told.junk) << seed;
+    if (link.misses) continue;
+    EXPECT_EQ(told.drops, link.drops) << seed;
+    EXPECT_EQ(told.injections, link.injections + told.junk) << seed;
   }
 }
 
@@ -160,14 +165,88 @@ TEST(CoarseCount, TellsEachDropBesideStreamsOfCopies) {
   EXPECT_EQ(Played({.apart = 100 * kMicrosecond, .drops = 15, .streams = 3}).play().drops, 15);
 }
 
-TEST(CoarseCount, TellsEachDropOfMorePacketsThanATapRemembers) {
-  EXPECT_EQ(Played({.apart = 100 * kMicrosecond, .drops = 15, .remembered = 10'000}).play().drops, 15);
+TEST(CoarseCount, N4150_TellsEachDeedBetweenBusyInstancesOnALinkThatIsNeverQuiet) {
+  const Told told = Played({.apart = 20 * kMicrosecond,
+                            .spread = 2 * kSecond,
+                            .drops = 5000,
+                            .injections = 5000,
+                            .junk = 3,
+                            .streams = 200,
+                            .instances = 3,
+                            .deeds_from = kMillisecond})
+                        .play();
+  EXPECT_EQ(told.drops, 5000);
+  EXPECT_EQ(told.injections, 5000 + told.junk);
 }
 
 TEST(CoarseCount, TellsEachInjection) {
   EXPECT_EQ(Played({.injections = 15}).play().injections, 15);
   const Told told = Played({.junk = 200}).play();
   EXPECT_EQ(told.injections, told.junk);
+}
+
+// A stream of copies is one period late, and its first entry is unlogged. So each exit takes the next entry,
+// and the last, 20 s later, finds none.
+TEST(CoarseTransit, RecallsCopiesThatMetAShadow) {
+  for (const bool has_shadow : {true, false}) {
+    decide::Transit transit({.limit = 3 * kSecond, .kept = 3 * kSecond});
+    std::vector<decide::Transit::Deeds> deeds;
+    const std::array<uint64_t, 1> name{7};
+    for (Nanos now = kSecond; now <= 21 * kSecond; now += kSecond) {
+      transit.advance(now, deeds);
+      if (now <= 20 * kSecond) transit.enter(name, {now, now});
+      transit.leave(name, {now, now}, has_shadow && now == kSecond, deeds);
+    }
+    EXPECT_EQ(deeds.size(), has_shadow ? 0 : 1);
+    transit.advance(28 * kSecond, deeds);
+    transit.leave(name, {28 * kSecond, 28 * kSecond}, false, deeds);
+    EXPECT_EQ(deeds.size(), has_shadow ? 1 : 2);
+  }
+}
+
+TEST(CoarseTransit, RefusesWhatItHasNoRoomForAndTellsTheRest) {
+  decide::Transit transit({.limit = kSecond, .kept = kSecond, .most_inside = 3});
+  std::vector<decide::Transit::Deeds> deeds;
+  transit.advance(0, deeds);
+  EXPECT_EQ(transit.enter(std::array<uint64_t, 5>{1, 2, 3, 4, 5}, {0, 0}), 2);
+  transit.advance(2 * kSecond, deeds);
+  EXPECT_THAT(deeds, testing::ElementsAre(testing::Field(&decide::Transit::Deeds::packets, 3)));
+}
+
+TEST(CoarseTransit, ItsFilterKeepsEachNameAndMistakesFewOthers) {
+  for (const auto& [names, most] : {std::pair{1000, 2e-5}, {100'000, 1e-3}, {3'000'000, 2e-2}}) {
+    decide::RecentNames recent(kSecond);
+    recent.advance(0);
+    std::mt19937_64 random(1);
+    for (int each = 0; each < names; ++each) recent.add(random() & kDigestMask);
+    recent.advance(kSecond);
+    int mistaken = 0;
+    for (int each = 0; each < 1'000'000; ++each) mistaken += recent.may_have(random() & kDigestMask) ? 1 : 0;
+    EXPECT_LE(mistaken, most * 1'000'000) << names;
+    random.seed(1);
+    for (int each = 0; each < names; ++each) ASSERT_TRUE(recent.may_have(random() & kDigestMask));
+    recent.advance(kSecond + 1);
+    EXPECT_TRUE(recent.empty());
+  }
+}
+
+TEST(CoarseTally, IsReadAsItWasWrittenAndRefusedIfCutShort) {
+  tap::PackedPackets packets;
+  for (uint64_t nth = 0; nth < 30; ++nth)
+    packets.add(Sighting{nth + 1, static_cast<Nanos>(nth) * kMillisecond}, Connection());
+  tap::Run run{.count = 30, .last = 29 * kMillisecond, .aliases = {{}}};
+  run.ties.add(3, {.kind = packet::TieKind::kAnswer});
+  for (const tap::Tally& tally :
+       {tap::Tally::of(run, packets, {}), tap::Tally::of(run, {}, {}), tap::Tally::of({}, {}, {})}) {
+    std::string bytes;
+    Writer out(bytes);
+    tap::write_tally(out, tally, kSecond);
+    for (size_t size = 0; size <= bytes.size(); ++size) {
+      Reader in(std::string_view(bytes).substr(0, size));
+      const tap::Tally read = tap::read_tally(in, kSecond);
+      EXPECT_EQ(in.ok() && read == tally, size == bytes.size());
+    }
+  }
 }
 
 }  // namespace

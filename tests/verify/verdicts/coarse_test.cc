@@ -131,12 +131,114 @@ TEST_P(Seams, TellNoDropTwice) {
     EXPECT_LE(packets, kDrops / 4) << what;
     told += packets;
   }
-  RecordProperty("told", static_cast<int>(told));
-  EXPECT_GE(told, kDrops - 60) << "See N4150 for the rest";
+  EXPECT_EQ(told, kDrops);
+}
+
+// The same with injections, which the core after a count must excuse for a while.
+TEST_P(Seams, TellNoInjectionTwice) {
+  constexpr uint32_t kInjections = 400;
+  for (uint32_t nth = 0; nth < kInjections; ++nth) {
+    if (nth == 120U + GetParam()) give_up(*chain_.verifier);
+    if (GetParam() > 0 && nth == 120U + 20 * GetParam()) chain_.verifier->restart();
+    chain_.deliver(2 * (nth % 4), PlayedChain::packet(1'000'000 + nth));
+    send(50 * kMillisecond);
+  }
+  send(6 * kSecond);
+  // A core dates an injection by its run, so its first may be taken for one that the count has told.
+  EXPECT_THAT(chain_.findings(),
+              testing::AllOf(testing::SizeIs(4),
+                             testing::Each(Pair(testing::StartsWith("inject "), testing::AnyOf(99, 100)))));
+}
+
+// One link injects ten times the traffic, half of it copies, while the others drop.
+TEST_F(Coarse, N4150_AFloodThatRepeatsHidesNoDrop) {
+  begin_counting();
+  PlayedChain::Counts done;
+  const std::array links{"tagger>firewall", "firewall>ids", "ids>dpi", "dpi>exit"};
+  for (uint32_t nth = 0; nth < 300; ++nth) {
+    for (uint32_t junk = 0; junk < 200; ++junk)
+      chain_.deliver(0, PlayedChain::packet(1'000'000 + (junk % 2 == 0 ? junk : 200 * nth + junk)),
+                     junk * 50 * kMicrosecond);
+    chain_.play = [hop = 2 + 2 * (nth % 3), chosen = sent_](size_t at, const Datagram& datagram) {
+      return at == hop && PlayedChain::serial(datagram) == chosen;
+    };
+    ++done[std::string("drop ") + links.at(1 + nth % 3)];
+    send(10 * kMillisecond);
+  }
+  send(12 * kSecond);
+  chain_.findings();
+  PlayedChain::Counts told = told_in(chain_.saved().verdicts);
+  // The filter of the count's first shadow mistakes a few.
+  EXPECT_THAT(told.extract("inject tagger>firewall").mapped(),
+              testing::AllOf(testing::Le(60'000), testing::Ge(59'940)));
+  EXPECT_EQ(told, done);
+}
+
+// Gives the chain up after 8 s, and has the firewall deal with each packet. Those from 17,000 to 23,000 are
+// counted.
+PlayedChain::Counts told_of_firewall(PlayedChain& chain, const std::function<void(uint32_t serial)>& deal,
+                                     int spells = 1) {
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    if (hop == PlayedChain::kFirewall) deal(PlayedChain::serial(datagram));
+    return hop == PlayedChain::kFirewall;
+  };
+  uint32_t sent = 0;
+  for (int part = 0; part <= spells; ++part) {
+    if (part > 0) give_up(*chain.verifier);
+    chain.send([&](uint32_t) { return PlayedChain::packet(sent++); }, 500 * kMicrosecond,
+               (part == 0 ? 8 : 14) * kSecond);
+  }
+  return chain.findings();
+}
+
+TEST(CoarseFunctions, N4150_OneThatMaySendIsToldOfItsDrop) {
+  PlayedChain chain(1, {}, [](pb::Chain& settings) {
+    settings.mutable_functions(0)->set_may_drop(false);
+    settings.mutable_functions(0)->set_may_send(true);
+  });
+  const auto deal = [&](uint32_t serial) {
+    if (serial != 20'000) chain.deliver(PlayedChain::kFirewall, PlayedChain::packet(serial));
+    if (serial % 7 == 0) chain.deliver(PlayedChain::kFirewall, PlayedChain::packet(1'000'000 + serial));
+  };
+  EXPECT_THAT(told_of_firewall(chain, deal), ElementsAre(Pair("drop firewall", 1)));
+}
+
+TEST(CoarseFunctions, N4150_OneThatTranslatesIsToldOfItsDropAndInjection) {
+  PlayedChain chain(1, {"nat"},
+                    [](pb::Chain& settings) { settings.mutable_functions(0)->set_may_drop(false); });
+  const auto deal = [&](uint32_t serial) {
+    if (serial != 22'000) chain.deliver(PlayedChain::kFirewall, PlayedChain::packet(serial, 20001));
+    if (serial == 17'000) chain.deliver(PlayedChain::kFirewall, PlayedChain::packet(1'000'000, 7));
+  };
+  told_of_firewall(chain, deal);
+  EXPECT_THAT(told_in(chain.saved().verdicts),
+              ElementsAre(Pair("drop firewall", 1), Pair("inject firewall", 1)));
+}
+
+// It blocks one packet in fifty, lets go one from before the count and one from within, and injects one.
+PlayedChain::Counts told_of_blocking_firewall(uint32_t injected_at, int spells) {
+  PlayedChain chain;
+  const auto deal = [&](uint32_t serial) {
+    if (serial % 50 != 0) chain.deliver(PlayedChain::kFirewall, PlayedChain::packet(serial));
+    if (serial == 100 || serial == 17'000)
+      chain.deliver(PlayedChain::kFirewall, PlayedChain::packet(serial),
+                    (21'000 - serial) * 500 * kMicrosecond);
+    if (serial == injected_at) chain.deliver(PlayedChain::kFirewall, PlayedChain::packet(1'000'000));
+  };
+  return told_of_firewall(chain, deal, spells);
+}
+
+TEST(CoarseFunctions, N4150_OneThatMayDropIsToldOfItsInjectionAlone) {
+  EXPECT_THAT(told_of_blocking_firewall(20'000, 1), ElementsAre(Pair("inject firewall", 1)));
+}
+
+TEST(CoarseFunctions, Open_N5100_OneThatMayDropIsToldOfItsInjectionInASecondSpell) {
+  const PlayedChain::Counts told = told_of_blocking_firewall(48'000, 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(told, ElementsAre(Pair("inject firewall", 1))), "");
 }
 
 // The links drop single packets, at another phase in each case, through the seams of one spell or of many. In
-// some cases the verifier crashes in the spell. A quiet chain's drops are dated roughly, so they are fewer.
+// some cases the verifier crashes in the spell.
 class SparseDrops : public Coarse, public testing::WithParamInterface<std::tuple<int, bool>> {};
 INSTANTIATE_TEST_SUITE_P(, SparseDrops, testing::Combine(testing::Range(0, 26), testing::Bool()));
 
@@ -167,7 +269,52 @@ TEST_P(SparseDrops, N4780_AreEachToldOnce) {
     EXPECT_LE(told[what], packets) << what;
     untold += packets - told[what];
   }
-  EXPECT_LE(untold, phase == 0 && !is_busy ? 1 : 0) << "N4150: two drops in one quiet lane";
+  EXPECT_EQ(untold, 0);
+}
+
+class SparseInjections : public Coarse, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(, SparseInjections, testing::Range(0, 26));
+
+TEST_P(SparseInjections, N4150_AreEachToldOnce) {
+  const int phase = GetParam();
+  const int crash = phase % 3 == 0 ? 125 + 9 * phase : 0;
+  PlayedChain::Counts done;
+  const std::array links{"tagger>firewall", "firewall>ids", "ids>dpi", "dpi>exit"};
+  for (int step = 0; step < 520; ++step) {
+    const bool is_starting = step >= crash && step < crash + 20;
+    if (step == 120 || (step > 120 && phase % 2 == 0 && !is_starting && !is_coarse() && step % 10 == 0))
+      give_up(*chain_.verifier);
+    if (crash > 0 && step == crash) chain_.verifier->restart();
+    if (const int link = (step + phase) % 13; link < 4) {
+      chain_.deliver(2 * link, PlayedChain::packet(1'000'000 + step));
+      ++done[std::string("inject ") + links.at(link)];
+    }
+    send(50 * kMillisecond);
+  }
+  send(8 * kSecond);
+  EXPECT_EQ(chain_.findings(), done);
+}
+
+// The chain is given up again so many steps after each spell, while its core is still among what was told.
+TEST_P(Seams, TellNoJunkTwiceThroughRelapses) {
+  constexpr uint32_t kSteps = 2400;
+  constexpr uint32_t kInAStep = 40;
+  send(6 * kSecond);
+  int since_spell = 0;
+  for (uint32_t step = 0; step < kSteps; ++step) {
+    since_spell = is_coarse() ? 0 : since_spell + 1;
+    if (step >= 300 && since_spell > GetParam() * GetParam() / 2) give_up(*chain_.verifier);
+    for (uint32_t junk = 0; junk < kInAStep; ++junk)
+      chain_.deliver(PlayedChain::kLastLink, PlayedChain::packet(1'000'000 + kInAStep * step + junk),
+                     junk * 250 * kMicrosecond);
+    send(10 * kMillisecond, 2 * kMillisecond);
+  }
+  send(30 * kSecond, 2 * kMillisecond);
+  chain_.findings();
+  EXPECT_THAT(
+      told_in(chain_.saved().verdicts),
+      ElementsAre(Pair("inject dpi>exit", testing::AllOf(testing::Le(kSteps * kInAStep),
+                                                         testing::Ge(kSteps * kInAStep * 97 / 100)))));
 }
 
 // A witness misses two packets a second.
@@ -191,6 +338,30 @@ TEST(CoarseLapses, N4781_HideNoMoreDropsThanTheyLostPackets) {
   chain.misses = [] { return false; };
   send(14 * kSecond);
   EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop firewall>ids", 1), Pair("drop tagger>firewall", 1)));
+}
+
+// The witness misses 3 packets at 11 s, or is blind then. The link above drops one every 250 ms from 6 s to
+// 14 s.
+TEST(CoarseLapses, N4150_ExcuseOnlyTheirOwnTimeAndCount) {
+  using enum tap::Lapse::Kind;
+  // A packet may be inside for 3.25 s, so 13 of the 32 may have come out in the lapse.
+  for (const auto& [kind, told] : {std::pair{kUnlogged, 32 - 3}, {kUnwatched, 32 - 13}}) {
+    PlayedChain chain(1, {}, [](pb::Chain& settings) {
+      settings.mutable_functions(0)->mutable_witness()->add_points("in:tx");
+      settings.mutable_functions(0)->mutable_witness()->add_points("out:rx");
+    });
+    chain.play = [](size_t hop, const Datagram& datagram) {
+      const uint32_t serial = PlayedChain::serial(datagram);
+      return hop == 0 && serial % 500 == 250 && serial > 12'000 && serial < 28'000;
+    };
+    chain.world.after(7500 * kMillisecond, [&] { give_up(*chain.verifier); });
+    chain.world.after(11 * kSecond, [&, kind = kind] {
+      const Nanos now = chain.tap(1).now();
+      chain.tap(1).program<SimTap>()->tap().add_lapse({kind, tap::Side::kIn, now, now, 3, 1});
+    });
+    chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, 500 * kMicrosecond, 24 * kSecond);
+    EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop tagger>firewall", told)));
+  }
 }
 
 TEST_F(Coarse, DoesNotTellABlackHoleTwice) {
@@ -372,11 +543,11 @@ TEST_P(CoarseHistories, AccuseOnlyTheLinksThatTamperWhileInstancesChange) {
   EXPECT_LT(rig.lag(), 2 * kSecond);
 }
 
-TEST(CoarseNetwork, Open_N4150_TellsDropsBetweenBusyInstances) {
+TEST(CoarseNetwork, N4150_TellsDropsBetweenBusyInstances) {
   NetworkRig rig(1, {{"tagger"}, {.name = "fw", .instances = 2}, {"ids"}, {"exit"}}, 5000);
   const PlayedChain::Counts told = drops_told(rig);
   EXPECT_THAT(told, testing::Contains(Pair("drop ids>exit", 1)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(told.size(), 3), "");
+  EXPECT_EQ(told.size(), 3);
 }
 
 TEST(Swamping, NeedsBothManyPacketsAndLostGround) {

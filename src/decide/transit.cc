@@ -1,0 +1,123 @@
+#include "decide/transit.h"
+
+#include <algorithm>
+#include <cassert>
+#include <map>
+
+namespace cw::decide {
+namespace {
+
+constexpr size_t kPrefetchedNames = 12;
+constexpr size_t kSmallTransit = 1 << 15;  // A larger table shrinks once it is nearly empty.
+
+}  // namespace
+
+// Rounded down. A count that lasted for weeks would find nothing overdue.
+Transit::Millis Transit::millis(Nanos time) const {
+  constexpr Nanos kFarthest = Nanos{INT32_MAX - 1} * kMillisecond;
+  const Nanos since = std::clamp(time - epoch_, -kFarthest, kFarthest);
+  return static_cast<Millis>(since / kMillisecond - (since % kMillisecond < 0 ? 1 : 0));
+}
+
+void Transit::advance(Nanos now, std::vector<Deeds>& out) {
+  assert(now >= expired_at_);
+  if (epoch_ == kLongAgo) epoch_ = now;
+  recalled_.advance(now);
+  if (now >= expired_at_ + kTransitGrain) expire(now, out);
+}
+
+size_t Transit::enter(std::span<const uint64_t> names, Time time) {
+  assert(epoch_ > kLongAgo);
+  const size_t room = rules_.most_inside - std::min(inside_.size() + listed_copies_, rules_.most_inside);
+  last_by_ = std::max(last_by_, millis(time.hi) + 1);
+  const Entry entry{millis(time.lo), last_by_};
+  for (const uint64_t name : names.first(std::min(room, names.size()))) {
+    const auto [oldest, is_new] = inside_.try_emplace(name, entry);
+    if (is_new) [[likely]]
+      continue;
+    oldest->second.since = std::min(oldest->second.since, entry.since);
+    std::vector<Copies>& copies = copies_[name];
+    if (copies.empty() || copies.back().by != entry.by) {
+      copies.push_back({entry.by, 0});
+      ++listed_copies_;
+    }
+    ++copies.back().packets;
+  }
+  return names.size() - std::min(room, names.size());
+}
+
+// Makes the name's next entry its oldest, if it has one.
+bool Transit::take_copy(uint64_t name, Entry& entry) {
+  const auto found = copies_.empty() ? copies_.end() : copies_.find(name);
+  if (found == copies_.end()) return false;
+  std::vector<Copies>& copies = found->second;
+  entry.by = copies.front().by;
+  if (--copies.front().packets > 0) return true;
+  copies.erase(copies.begin());
+  --listed_copies_;
+  if (copies.empty()) copies_.erase(found);
+  return true;
+}
+
+void Transit::leave(std::span<const uint64_t> names, Time time, bool in_shadow, std::vector<Deeds>& out) {
+  const size_t first_deeds = out.size();
+  const bool recalls = !rules_.may_send && (in_shadow || !recalled_.empty());
+  for (size_t index = 0; index < names.size(); ++index) {
+    if (recalls && index + kPrefetchedNames < names.size())
+      recalled_.prefetch_for(names[index + kPrefetchedNames] & kNameMask);
+    const uint64_t name = names[index] & kNameMask;
+    if (const auto oldest = inside_.find(name); oldest != inside_.end()) {
+      if (!take_copy(name, oldest->second)) inside_.erase(oldest);
+      if (recalls && (in_shadow || recalled_.may_have(name))) recalled_.add(name);
+    } else if (!rules_.may_send && !(recalls && recalled_.may_have(name))) {
+      const auto note = static_cast<uint8_t>(names[index] >> kNoteAt);
+      const auto same =
+          std::ranges::find(out.begin() + static_cast<ptrdiff_t>(first_deeds), out.end(), note, &Deeds::note);
+      ++(same != out.end() ? *same : out.emplace_back(Deeds{Kind::kInject, note, 0, time})).packets;
+    }
+  }
+}
+
+void Transit::expire(Nanos now, std::vector<Deeds>& out) {
+  expired_at_ = now;
+  if (inside_.bucket_count() > kSmallTransit && inside_.size() < inside_.bucket_count() / 64)
+    inside_.rehash(inside_.bucket_count() / 2);
+  if (inside_.empty()) return;
+  const Millis due = millis(now - rules_.limit);
+  std::map<std::tuple<Millis, Millis, uint8_t>, int64_t> overdue;
+  boost::unordered::erase_if(inside_, [&](auto& each) {
+    auto& [name, entry] = each;
+    while (entry.by < due) {
+      if (rules_.may_drop) {
+        recall(name);
+      } else {
+        ++overdue[{entry.by, entry.since, name >> kNoteAt}];
+      }
+      if (!take_copy(name, entry)) return true;
+    }
+    return false;
+  });
+  for (const auto& [key, packets] : overdue) {
+    const auto [by, since, note] = key;
+    out.push_back({Kind::kDrop, note, packets, {nanos(since), nanos(by)}});
+  }
+}
+
+int64_t Transit::owed_since(Nanos time) const {
+  if (rules_.may_drop || inside_.empty()) return 0;
+  const Millis latest = millis(time);
+  int64_t packets =
+      std::ranges::count_if(inside_, [&](const auto& each) { return each.second.since <= latest; });
+  for (const auto& [name, copies] : copies_) {
+    for (const Copies& each : copies) packets += inside_.at(name).since <= latest ? each.packets : 0;
+  }
+  return packets;
+}
+
+size_t Transit::bytes() const {
+  return inside_.bucket_count() * (sizeof(Table<Entry>::value_type) + 1) +
+         copies_.bucket_count() * (sizeof(Table<std::vector<Copies>>::value_type) + 1) +
+         2 * listed_copies_ * sizeof(Copies) + recalled_.bytes();
+}
+
+}  // namespace cw::decide

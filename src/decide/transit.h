@@ -1,0 +1,107 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <span>
+#include <vector>
+
+#include "base/verdict.h"
+#include "decide/recent_names.h"
+
+namespace cw::decide {
+
+// The names of the packets that are inside one hop, over all its instances. It finds the hop's drops and
+// injections, and vouches for nothing. See docs/internals/counting.md.
+//
+// Each exit takes the oldest entry of its name, and entries fall due in the order in which they came. No
+// other pairing leaves fewer over, so what is left over is never more than the hop has done.
+class Transit {
+ public:
+  // A name's top byte is the caller's note. It comes back in Deeds, and is never compared.
+  static constexpr int kNoteAt = 56;
+  static constexpr uint64_t kNameMask = (uint64_t{1} << kNoteAt) - 1;
+
+  static constexpr size_t kMostInside = 1'500'000;  // They take 33 MB.
+
+  struct Rules {
+    Nanos limit = 0;  // An entry is due so long after the end of its time.
+    Nanos kept = 0;   // No packet leaves later than so long after it has entered. It is at least `limit`.
+    bool may_drop = false;
+    bool may_send = false;
+    size_t most_inside = kMostInside;
+  };
+
+  struct Time {
+    Nanos lo = 0;
+    Nanos hi = 0;
+  };
+
+  // So many were dropped that entered in this time, or were injected in it. With copies, a drop's time begins
+  // when the hop last held none of them.
+  struct Deeds {
+    Kind kind = Kind::kDrop;
+    uint8_t note = 0;
+    int64_t packets = 0;
+    Time time;
+  };
+
+  explicit Transit(const Rules& rules) : rules_(rules), recalled_(rules.kept) {}
+
+  // Call it before the entries that begin by `now`, and then the exits that end by then. Times must rise.
+  void advance(Nanos now, std::vector<Deeds>& out);
+
+  // Returns how many it had no room for. The caller must treat those as unlogged.
+  size_t enter(std::span<const uint64_t> names, Time time);
+
+  // In a shadow, an exit may be an unlogged packet that takes its twin's entry. The twin then finds none, or
+  // takes the next one's. So such a name is recalled, and is no injection for as long as it keeps coming.
+  void leave(std::span<const uint64_t> names, Time time, bool in_shadow, std::vector<Deeds>& out);
+
+  // A packet that entered before the logs began, and may yet leave.
+  void recall(uint64_t name) { recalled_.add(name & kNameMask); }
+
+  // How many have been inside since that time, and may yet be told as drops.
+  int64_t owed_since(Nanos time) const;
+
+  size_t bytes() const;
+
+ private:
+  using Millis = int32_t;  // From `epoch_`.
+
+  struct ByName {
+    size_t operator()(uint64_t name) const { return name & kNameMask; }
+    bool operator()(uint64_t one, uint64_t other) const { return ((one ^ other) & kNameMask) == 0; }
+  };
+  template <typename Value>
+  using Table = boost::unordered_flat_map<uint64_t, Value, ByName, ByName>;
+
+  // The oldest entry of a name.
+  struct Entry {
+    Millis since;  // Some packet of that name has been inside from then on.
+    Millis by;
+  };
+
+  // Further entries of that name.
+  struct Copies {
+    Millis by;
+    uint32_t packets;
+  };
+
+  Millis millis(Nanos time) const;
+  Nanos nanos(Millis time) const { return epoch_ + time * kMillisecond; }
+  bool take_copy(uint64_t name, Entry& entry);
+  void expire(Nanos now, std::vector<Deeds>& out);
+
+  Rules rules_;
+  Table<Entry> inside_;
+  Table<std::vector<Copies>> copies_;  // Oldest first.
+  size_t listed_copies_ = 0;
+  RecentNames recalled_;
+  Nanos epoch_ = kLongAgo;
+  Nanos expired_at_ = kLongAgo;
+  Millis last_by_ = INT32_MIN;
+};
+
+// An overdue entry is found within this time.
+inline constexpr Nanos kTransitGrain = 100 * kMillisecond;
+
+}  // namespace cw::decide
