@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <utility>
 #include <vector>
@@ -15,10 +16,11 @@ namespace cw::decide {
 // 3 million.
 class RecentNames {
  public:
-  explicit RecentNames(Nanos kept) : kept_(kept) {}
+  // It grows to no more than so many words for each of its two generations.
+  explicit RecentNames(Nanos kept, size_t most_words = kMostWords)
+      : kept_(kept), most_words_(std::min(most_words, kMostWords)) {}
 
   bool empty() const { return young_.words.empty() && old_.words.empty(); }
-  size_t bytes() const { return (young_.words.size() + old_.words.size()) * sizeof(uint64_t); }
 
   // It passed by the time of the last call of advance().
   void add(uint64_t name) {
@@ -77,13 +79,14 @@ class RecentNames {
 
   void grow() {
     const std::vector<uint64_t>& words = young_.words;
-    if (words.size() == kMostWords) return;
+    if (kGrowth * words.size() > most_words_) return;
     std::vector<uint64_t> more(words.empty() ? kFewestWords : kGrowth * words.size());
     for (size_t index = 0; index < kGrowth * words.size(); ++index) more[index] = words[index / kGrowth];
     young_.words = std::move(more);
   }
 
   Nanos kept_;
+  size_t most_words_;
   Nanos now_ = kLongAgo;
   Generation young_;
   Generation old_;

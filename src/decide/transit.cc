@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cassert>
-#include <map>
 
 namespace cw::decide {
 namespace {
@@ -43,7 +42,26 @@ size_t Transit::enter(std::span<const uint64_t> names, Time time) {
     }
     ++copies.back().packets;
   }
-  return names.size() - std::min(room, names.size());
+  if (names.size() <= room) return 0;
+  const size_t refused = names.size() - room;
+  if (rules_.may_drop) return refused;
+  Unnamed& unnamed = unnamed_.try_emplace(names.back() >> kNoteAt, Unnamed{entry.since}).first->second;
+  unnamed.since = std::min(unnamed.since, entry.since);
+  unnamed.entries.push_back({entry.by, static_cast<uint32_t>(refused)});
+  return refused;
+}
+
+// An exit's note need not be its entry's, so it pays under each.
+void Transit::take_unnamed(size_t exits) {
+  for (auto& [note, unnamed] : unnamed_) {
+    for (size_t left = exits; left > 0 && !unnamed.entries.empty();) {
+      uint32_t& oldest = unnamed.entries.front().packets;
+      const auto taken = static_cast<uint32_t>(std::min<size_t>(left, oldest));
+      left -= taken;
+      if ((oldest -= taken) == 0) unnamed.entries.pop_front();
+    }
+  }
+  std::erase_if(unnamed_, [](const auto& each) { return each.second.entries.empty(); });
 }
 
 // Makes the name's next entry its oldest, if it has one.
@@ -60,6 +78,7 @@ bool Transit::take_copy(uint64_t name, Entry& entry) {
 }
 
 void Transit::leave(std::span<const uint64_t> names, Time time, bool in_shadow, std::vector<Deeds>& out) {
+  take_unnamed(names.size());
   const size_t first_deeds = out.size();
   const bool recalls = !rules_.may_send && (in_shadow || !recalled_.empty());
   for (size_t index = 0; index < names.size(); ++index) {
@@ -82,7 +101,7 @@ void Transit::expire(Nanos now, std::vector<Deeds>& out) {
   expired_at_ = now;
   if (inside_.bucket_count() > kSmallTransit && inside_.size() < inside_.bucket_count() / 64)
     inside_.rehash(inside_.bucket_count() / 2);
-  if (inside_.empty()) return;
+  if (inside_.empty() && unnamed_.empty()) return;
   const Millis due = millis(now - rules_.limit);
   std::map<std::tuple<Millis, Millis, uint8_t>, int64_t> overdue;
   boost::unordered::erase_if(inside_, [&](auto& each) {
@@ -97,6 +116,11 @@ void Transit::expire(Nanos now, std::vector<Deeds>& out) {
     }
     return false;
   });
+  for (auto& [note, unnamed] : unnamed_) {
+    for (auto& entries = unnamed.entries; !entries.empty() && entries.front().by < due; entries.pop_front())
+      overdue[{entries.front().by, unnamed.since, note}] += entries.front().packets;
+  }
+  take_unnamed(0);
   for (const auto& [key, packets] : overdue) {
     const auto [by, since, note] = key;
     out.push_back({Kind::kDrop, note, packets, {nanos(since), nanos(by)}});
@@ -112,12 +136,6 @@ int64_t Transit::owed_since(Nanos time) const {
     for (const Copies& each : copies) packets += inside_.at(name).since <= latest ? each.packets : 0;
   }
   return packets;
-}
-
-size_t Transit::bytes() const {
-  return inside_.bucket_count() * (sizeof(Table<Entry>::value_type) + 1) +
-         copies_.bucket_count() * (sizeof(Table<std::vector<Copies>>::value_type) + 1) +
-         2 * listed_copies_ * sizeof(Copies) + recalled_.bytes();
 }
 
 }  // namespace cw::decide

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -21,6 +23,9 @@ class Transit {
   static constexpr uint64_t kNameMask = (uint64_t{1} << kNoteAt) - 1;
 
   static constexpr size_t kMostInside = 1'500'000;  // They take 33 MB.
+
+  // What an entry may take: in a table that has just doubled, beside the old one, and in the filter.
+  static constexpr size_t kBytesAnEntry = 80;
 
   struct Rules {
     Nanos limit = 0;  // An entry is due so long after the end of its time.
@@ -44,12 +49,13 @@ class Transit {
     Time time;
   };
 
-  explicit Transit(const Rules& rules) : rules_(rules), recalled_(rules.kept) {}
+  explicit Transit(const Rules& rules) : rules_(rules), recalled_(rules.kept, rules.most_inside) {}
 
   // Call it before the entries that begin by `now`, and then the exits that end by then. Times must rise.
   void advance(Nanos now, std::vector<Deeds>& out);
 
-  // Returns how many it had no room for. The caller must treat those as unlogged.
+  // They all have one note. Returns how many it had no room to name, whose exits the caller must excuse. Their
+  // drops are told by number: each exit from the hop is taken for the oldest of them, whatever else it takes.
   size_t enter(std::span<const uint64_t> names, Time time);
 
   // In a shadow, an exit may be an unlogged packet that takes its twin's entry. The twin then finds none, or
@@ -61,8 +67,6 @@ class Transit {
 
   // How many have been inside since that time, and may yet be told as drops.
   int64_t owed_since(Nanos time) const;
-
-  size_t bytes() const;
 
  private:
   using Millis = int32_t;  // From `epoch_`.
@@ -86,6 +90,13 @@ class Transit {
     uint32_t packets;
   };
 
+  // The entries that had no room, oldest first.
+  struct Unnamed {
+    Millis since;  // Some have been inside from then on.
+    std::deque<Copies> entries;
+  };
+
+  void take_unnamed(size_t exits);
   Millis millis(Nanos time) const;
   Nanos nanos(Millis time) const { return epoch_ + time * kMillisecond; }
   bool take_copy(uint64_t name, Entry& entry);
@@ -95,6 +106,7 @@ class Transit {
   Table<Entry> inside_;
   Table<std::vector<Copies>> copies_;  // Oldest first.
   size_t listed_copies_ = 0;
+  std::map<uint8_t, Unnamed> unnamed_;  // By note. None is empty.
   RecentNames recalled_;
   Nanos epoch_ = kLongAgo;
   Nanos expired_at_ = kLongAgo;

@@ -246,7 +246,8 @@ std::optional<Placing> PullService::hand_on_placing(const Cursor& cursor) {
 
 // A log may overrun its cursor while the answer is made. The next answer then starts it again.
 bool PullService::Reading::can_read() const {
-  return cursor->run < end_run && cursor->run >= log->oldest_run();
+  return cursor->run < end_run && cursor->run >= log->oldest_run() &&
+         (!cursor->tallying || tallied < cursor->tallying->most);
 }
 
 void PullService::Reading::read_run(size_t& room) {
@@ -256,6 +257,7 @@ void PullService::Reading::read_run(size_t& room) {
         std::min(room, cursor->tallying
                            ? news.tallies.emplace_back(log->tally(cursor->run++, *cursor->tallying)).weight()
                            : weight_of(news.runs.emplace_back(log->read_live(cursor->run++))));
+    if (cursor->tallying) tallied += news.tallies.back().names.size();
   }
   before_unread = cursor->run < end_run ? log->first_time(cursor->run) - kMicrosecond : kForever;
 }

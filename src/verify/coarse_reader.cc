@@ -9,9 +9,10 @@ constexpr Nanos kReportEvery = kSecond;
 constexpr size_t kMostCountedAtOnce = 400'000;  // Names. They take some milliseconds, and fill five answers.
 constexpr Nanos kCountedUpTo = kSecond;         // Within this of the present, it has no backlog.
 
-// A log that is this far ahead of the count, in names and in time, is not read on for now.
 constexpr size_t kMostNamesWaiting = 500'000;
-constexpr Nanos kLeastLead = 500 * kMillisecond;
+
+// A name waits, and is on its way in an answer, as bytes and decoded.
+constexpr size_t kBytesAName = 4 * sizeof(uint64_t);
 
 }  // namespace
 
@@ -22,9 +23,10 @@ CoarseReader::CoarseReader(Runtime& runtime, const recover::Span& span, ChainFee
       list_(list),
       options_(std::move(options)),
       settings_version_(span.chain().version()),
-      verifier_(span, list.checkpoint()) {
+      verifier_(span, list.checkpoint(), options_.bytes / 2),
+      most_waiting_(std::clamp<size_t>(options_.bytes / 2 / feeds.size() / kBytesAName, 1, kMostNamesWaiting)) {
   feeds_.subscribe(*this, span, list.checkpoint(), list.mark(), false, began_,
-                   [this](size_t point) { return verifier_.wanted_of(point); });
+                   [this](size_t point) { return tap::Tallying{verifier_.marks_of(point), static_cast<uint32_t>(most_waiting_)}; });
 }
 
 void CoarseReader::on_start(size_t point, const tap::LogStart& start, Nanos offset) {
@@ -55,21 +57,26 @@ bool CoarseReader::tend(Nanos lease_end) {
   return !is_held_up && !has_served;
 }
 
+// A later tally's bounds must begin after this, however roughly it is placed.
+Nanos CoarseReader::countable_through(size_t point) const {
+  const Nanos complete = feeds_.through(point);
+  if (complete <= kLongAgo) return kLongAgo;
+  return complete - feeds_.error_at(point, complete, runtime_.now()) - kClockError;
+}
+
 void CoarseReader::count() {
   Nanos through = lease_end_;
   for (size_t point = 0; point < feeds_.size(); ++point) {
     feeds_.read_lapses(point, runtime_.now(), [&](const tap::Lapse& lapse, Nanos offset, Nanos error) {
       verifier_.add(point, lapse, offset, error);
     });
-    // A later tally's bounds must begin after this, however roughly it is placed.
-    const Nanos complete = feeds_.through(point);
-    if (complete <= kLongAgo) return;
-    through = std::min(through, complete - feeds_.error_at(point, complete, runtime_.now()) - kClockError);
+    through = std::min(through, countable_through(point));
   }
   verifier_.advance(through, std::max(feeds_.unsure_until(), feeds_.doubt_until()), kMostCountedAtOnce);
+  // A log whose names fill their room is read on only if the count's next step needs it.
   for (size_t point = 0; point < feeds_.size(); ++point) {
-    feeds_.set_reading_of(point, verifier_.names_waiting(point) < kMostNamesWaiting ||
-                                     feeds_.through(point) < verifier_.counted_through() + kLeastLead);
+    feeds_.set_reading_of(point, verifier_.names_waiting(point) < most_waiting_ ||
+                                     countable_through(point) < verifier_.next_step());
   }
 }
 

@@ -14,6 +14,7 @@ class CoarseReader final : private TapLink::Reader {
     std::string tenant;
     Nanos spell = 0;           // It counts so much of the chain's time from now on, unless its load eases.
     Nanos decided = kLongAgo;  // Readers may have been told that the chain is complete up to this.
+    size_t bytes = SIZE_MAX;   // That it may take.
     std::function<void(const Verdict&)> on_verdict;
   };
 
@@ -26,8 +27,6 @@ class CoarseReader final : private TapLink::Reader {
   // Call it a few times a second. It counts no log past `lease_end`. Returns false once the spell is over,
   // and a ChainVerifier should go on from the list's checkpoint.
   bool tend(Nanos lease_end);
-
-  size_t bytes() const { return verifier_.bytes(); }
 
  private:
   const std::string& tenant() const override { return options_.tenant; }
@@ -42,6 +41,7 @@ class CoarseReader final : private TapLink::Reader {
   void on_held() override {}
   void expect_runs(size_t /*point*/) const override {}
 
+  Nanos countable_through(size_t point) const;
   void count();
   void save();
 
@@ -51,6 +51,7 @@ class CoarseReader final : private TapLink::Reader {
   Options options_;
   uint32_t settings_version_;
   CoarseVerifier verifier_;
+  size_t most_waiting_;  // Names of one log.
   Nanos began_ = runtime_.now();
   Nanos saved_at_ = kLongAgo;
   Nanos lease_end_ = kLongAgo;

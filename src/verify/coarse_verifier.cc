@@ -54,7 +54,7 @@ bool CoarseVerifier::can_follow(const recover::Span& span, const Checkpoint& sav
   return saved.fits(span) && !saved.place.cursors_only;
 }
 
-CoarseVerifier::CoarseVerifier(const recover::Span& span, const Checkpoint& saved)
+CoarseVerifier::CoarseVerifier(const recover::Span& span, const Checkpoint& saved, size_t bytes)
     : saved_(saved),
       gaps_(span.chain()),
       shape_(recover::shape_of(span.chain())),
@@ -65,6 +65,7 @@ CoarseVerifier::CoarseVerifier(const recover::Span& span, const Checkpoint& save
       has_one_version_(span.changes().size() == 1),
       hold_(kStallLimit + span.chain().max_delay_us() * kMicrosecond + kShortStall),
       follows_count_(!saved.counted.empty()) {
+  const size_t most_inside = std::min(bytes / shape_.size() / Transit::kBytesAnEntry, Transit::kMostInside);
   for (const decide::Hop& shaped : shape_) {
     const decide::Rules& rules = shaped.rules;
     const size_t index = hops_.size();
@@ -74,7 +75,7 @@ CoarseVerifier::CoarseVerifier(const recover::Span& span, const Checkpoint& save
                                        (rules.may_drop && rules.may_send) || !keeps_permissions(span, index)))
       continue;
     hop.transit.emplace(
-        Transit::Rules{rules.may_drop ? kBlockedAfter : kept, kept, rules.may_drop, rules.may_send});
+        Transit::Rules{rules.may_drop ? kBlockedAfter : kept, kept, rules.may_drop, rules.may_send, most_inside});
   }
   const Marks marks = steering_ ? steering_->marks_in(~Envelope{0}) : 0;
   for (const Layout::Source& listed : layout_.sources()) {
@@ -304,6 +305,8 @@ void CoarseVerifier::advance(Nanos through, Nanos doubt_until, size_t most) {
   for (size_t work = 0; now_ + kCountEvery <= through && work < most;) work += kNamesForAStep + step();
 }
 
+Nanos CoarseVerifier::next_step() const { return now_ + kCountEvery; }
+
 // Returns how many names it has counted.
 size_t CoarseVerifier::step() {
   now_ += kCountEvery;
@@ -466,13 +469,6 @@ bool CoarseVerifier::has_eased() const {
     return std::ranges::all_of(source.packets_by_second,
                                [&](const auto& second) { return 2 * second.second <= busiest_second_; });
   });
-}
-
-size_t CoarseVerifier::bytes() const {
-  size_t bytes = 0;
-  for (const Source& source : sources_) bytes += source.names_waiting * sizeof(uint64_t);
-  for (const Hop& hop : hops_) bytes += hop.transit ? hop.transit->bytes() : 0;
-  return bytes;
 }
 
 }  // namespace cw::verify

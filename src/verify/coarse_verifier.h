@@ -21,12 +21,13 @@ namespace cw::verify {
 class CoarseVerifier {
  public:
   // It counts only the logs of the span's last settings. The caller reads each from the checkpoint's cursor.
-  CoarseVerifier(const recover::Span& span, const Checkpoint& saved);
+  // Its hops share `bytes` equally, so a flood on one takes no room from another.
+  CoarseVerifier(const recover::Span& span, const Checkpoint& saved, size_t bytes = SIZE_MAX);
 
   // Whether it can know what has been told from that checkpoint, so as not to tell it again.
   static bool can_follow(const recover::Span& span, const Checkpoint& saved);
 
-  tap::Tallying wanted_of(size_t index) const { return sources_[index].wanted; }
+  Marks marks_of(size_t index) const { return sources_[index].wanted.marks; }
 
   void start(size_t index, const tap::LogStart& start, Nanos offset, Nanos error);
   void add(size_t index, tap::Tally tally, Nanos offset, Nanos error);
@@ -36,8 +37,8 @@ class CoarseVerifier {
   // It stops soon after `most` names.
   void advance(Nanos through, Nanos doubt_until, size_t most = SIZE_MAX);
   Nanos counted_through() const { return now_; }
+  Nanos next_step() const;  // It needs every log up to this.
   size_t names_waiting(size_t index) const { return sources_[index].names_waiting; }
-  size_t bytes() const;
 
   // The findings up to somewhat past one moment, and where the logs go on after that. Both must be saved
   // together.

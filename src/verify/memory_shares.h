@@ -26,6 +26,12 @@ class MemoryShares {
     if (share.chains.empty()) shares_.erase(tenant);
   }
 
+  // How much more the tenant may take.
+  size_t room_of(const std::string& tenant) const {
+    const size_t held = total_ + (shares_.contains(tenant) ? shares_.at(tenant).bytes : 0);
+    return (budget_ - std::min(budget_, held)) / 2;
+  }
+
   // The largest chain of the largest tenant, if that is over its share. The others may seem to be over theirs
   // only for its excess.
   std::optional<ChainId> must_give_up() const {

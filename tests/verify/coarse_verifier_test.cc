@@ -112,7 +112,7 @@ class Played {
         packed.add(*next, {});
         run.last = next->time;
       }
-      verifier.add(end, tap::Tally::of(run, packed, verifier.wanted_of(end)), offset, kError);
+      verifier.add(end, tap::Tally::of(run, packed, {verifier.marks_of(end)}), offset, kError);
     }
   }
 
@@ -204,13 +204,48 @@ TEST(CoarseTransit, RecallsCopiesThatMetAShadow) {
   }
 }
 
-TEST(CoarseTransit, RefusesWhatItHasNoRoomForAndTellsTheRest) {
+TEST(CoarseTransit, TellsByNumberWhatItHadNoRoomToName) {
   decide::Transit transit({.limit = kSecond, .kept = kSecond, .most_inside = 3});
   std::vector<decide::Transit::Deeds> deeds;
   transit.advance(0, deeds);
   EXPECT_EQ(transit.enter(std::array<uint64_t, 5>{1, 2, 3, 4, 5}, {0, 0}), 2);
   transit.advance(2 * kSecond, deeds);
-  EXPECT_THAT(deeds, testing::ElementsAre(testing::Field(&decide::Transit::Deeds::packets, 3)));
+  EXPECT_THAT(deeds, testing::ElementsAre(testing::Field(&decide::Transit::Deeds::packets, 5)));
+}
+
+// Packets with few names, so many copies, wait for up to the limit and leave in any order.
+TEST(CoarseTransit, WithTooLittleRoomItTellsNoMoreThanWasDroppedAndNoLater) {
+  constexpr Nanos kStep = 10 * kMillisecond;
+  int64_t told_in_all = 0;
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    std::mt19937_64 random(seed);
+    decide::Transit transit({.limit = kSecond, .kept = kSecond, .most_inside = random() % 200});
+    std::vector<decide::Transit::Deeds> deeds;
+    std::map<Nanos, std::vector<uint64_t>> exits;
+    const Nanos dropped_at = seed % 3 == 0 ? kForever : static_cast<Nanos>(random() % 300) * kStep;
+    const uint64_t longest = 1 + random() % 100;
+    int64_t dropped = 0;
+    for (Nanos now = 0; now < 5 * kSecond; now += kStep) {
+      transit.advance(now, deeds);
+      std::vector<uint64_t> names(now < 3 * kSecond ? random() % 40 : 0);
+      for (uint64_t& name : names) {
+        name = (1 + random() % 500) * 0x9e37'79b9'7f4a'7c15 & kDigestMask;
+        if (now == dropped_at) ++dropped;
+        if (now != dropped_at) exits[now + static_cast<Nanos>(random() % longest) * kStep].push_back(name);
+      }
+      transit.enter(names, {now, now});
+      transit.leave(exits[now], {now, now}, true, deeds);
+    }
+    int64_t told = 0;
+    for (const decide::Transit::Deeds& each : deeds) {
+      if (each.kind != Kind::kDrop) continue;
+      told += each.packets;
+      EXPECT_LE(each.time.lo, dropped_at) << seed;
+    }
+    EXPECT_LE(told, dropped) << seed;
+    told_in_all += told;
+  }
+  EXPECT_GT(told_in_all, 0);
 }
 
 TEST(CoarseTransit, ItsFilterKeepsEachNameAndMistakesFewOthers) {
