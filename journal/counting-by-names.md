@@ -57,5 +57,19 @@ Each row is one run, with two spells. The verifier's CPU was not measured.
 
 [N5100](bugs/N5100-count-forgets-what-a-function-blocked.md). And a core after a count may take its first injection for one that the count has told, if the same hop made both within a run's time. Listing names would mend that.
 
-**Memory.** The count does not yet keep to its tenant's share. `FloodMemory.K59_IfALinkSwallowsIt` allows 2 MB for a black hole of 400,000 packets, and it takes 11 MB. The caps of the table, the filter and the waiting names should come from the share.
-The drops of the entries that a smaller table refuses would then be untold, unless they are told by count.
+## Memory
+
+At first the count did not keep to its tenant's share. `FloodMemory.K59_IfALinkSwallowsIt` allows 2 MB for a black hole of 400,000 packets, and it took 11 MB. A second model mended that, and left the test as it was.
+
+| Step | MB |
+|---|---|
+| The tables, the filters and the waiting names take their caps from the share. A tap gives only so many names in an answer. A log is read past its cap only if the next step needs it, where it had a lead of 0.5 s. | 2.00, and still 9 bytes over |
+| A place in each log is kept for every 50 ms, and not for every run | 1.88 |
+| A hop has room for 1,680 entries at least. With 468, as a budget of 1 MiB gave, a chain of 50,000 packets/s had only 10 of its 15 drops told. | The same table |
+
+About 0.7 MB of that is the simulation's own, and 0.5 MB the last 0.1 s of three logs.
+
+A smaller table would have left most of that black hole untold, so entries with no room are now kept as a number. We first meant only an exit with no entry to pay one off. But an unnamed packet can take its twin's entry, and the twin may leave after the first one's limit, which would accuse an honest link.
+So every exit pays. The debt of a lapse then rolls forward, so it is dated from when the hop last had no unnamed entry.
+
+Each of a tenant's counted chains takes its caps from the same share, so many at once can pass it. That is part of [K59](bugs/K59-memory-past-its-limit.md).

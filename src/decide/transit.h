@@ -23,6 +23,8 @@ class Transit {
   static constexpr uint64_t kNameMask = (uint64_t{1} << kNoteAt) - 1;
 
   static constexpr size_t kMostInside = 1'500'000;  // They take 33 MB.
+  static constexpr size_t kLeastInside =
+      1'680;  // And these 32 kB, which is about what its filter begins with.
 
   // What an entry may take: in a table that has just doubled, beside the old one, and in the filter.
   static constexpr size_t kBytesAnEntry = 80;
@@ -54,8 +56,9 @@ class Transit {
   // Call it before the entries that begin by `now`, and then the exits that end by then. Times must rise.
   void advance(Nanos now, std::vector<Deeds>& out);
 
-  // They all have one note. Returns how many it had no room to name, whose exits the caller must excuse. Their
-  // drops are told by number: each exit from the hop is taken for the oldest of them, whatever else it takes.
+  // They all have one note. Returns how many it had no room to name, whose exits the caller must excuse.
+  // Their drops are told by number: each exit from the hop is taken for the oldest of them, whatever else it
+  // takes.
   size_t enter(std::span<const uint64_t> names, Time time);
 
   // In a shadow, an exit may be an unlogged packet that takes its twin's entry. The twin then finds none, or

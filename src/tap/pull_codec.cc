@@ -286,6 +286,7 @@ std::string encode(const Pull& pull) {
     out.varint(position.settings_version + 1U);
     const std::optional<Tallying>& tallying = position.tallying;
     out.varint(tallying ? tallying->marks + 1 : 0);
+    if (tallying) out.varint(tallying->most);
   });
   write_list(out, pull.release, [&](const Release& position) { write_position(out, position); });
   write_list(out, pull.questions, [&](const Question& question) { write_question(out, question); });
@@ -321,7 +322,9 @@ Result<Pull> decode_pull(std::string_view bytes) {
     position.settings_version = in.varint() - 1;
     const uint64_t tallying = in.varint();
     if (tallying > uint64_t{2} * kBackMark) in.fail();
-    if (tallying != 0) position.tallying = {static_cast<Marks>(tallying - 1)};
+    if (tallying != 0)
+      position.tallying = {static_cast<Marks>(tallying - 1), static_cast<uint32_t>(in.varint())};
+    if (tallying != 0 && position.tallying->most == 0) in.fail();
     return position;
   });
   pull.release = read_list(in, room, [&] { return read_position<Release>(in); });

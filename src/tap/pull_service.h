@@ -72,7 +72,7 @@ class PullService {
     Nanos before_held = kForever;    // Just before the first packet that the log holds back,
     Nanos before_unread = kForever;  // and the first that this answer leaves for the next.
 
-    size_t tallied = 0;  // Names.
+    size_t tallied = 0;       // Names.
     bool is_retired = false;  // Another answer must say what follows it.
 
     bool can_read() const;

@@ -12,7 +12,7 @@ namespace cw::tap {
 
 // What a reader wants tallied.
 struct Tallying {
-  Marks marks = 0;  // Those of each packet's (tap/steering.h) that it needs.
+  Marks marks = 0;             // Those of each packet's (tap/steering.h) that it needs.
   uint32_t most = UINT32_MAX;  // Names in one answer, but for the run that passes it.
 
   bool operator==(const Tallying&) const = default;

@@ -24,9 +24,11 @@ CoarseReader::CoarseReader(Runtime& runtime, const recover::Span& span, ChainFee
       options_(std::move(options)),
       settings_version_(span.chain().version()),
       verifier_(span, list.checkpoint(), options_.bytes / 2),
-      most_waiting_(std::clamp<size_t>(options_.bytes / 2 / feeds.size() / kBytesAName, 1, kMostNamesWaiting)) {
-  feeds_.subscribe(*this, span, list.checkpoint(), list.mark(), false, began_,
-                   [this](size_t point) { return tap::Tallying{verifier_.marks_of(point), static_cast<uint32_t>(most_waiting_)}; });
+      most_waiting_(
+          std::clamp<size_t>(options_.bytes / 2 / feeds.size() / kBytesAName, 1, kMostNamesWaiting)) {
+  feeds_.subscribe(*this, span, list.checkpoint(), list.mark(), false, began_, [this](size_t point) {
+    return tap::Tallying{verifier_.marks_of(point), static_cast<uint32_t>(most_waiting_)};
+  });
 }
 
 void CoarseReader::on_start(size_t point, const tap::LogStart& start, Nanos offset) {

@@ -36,6 +36,8 @@ constexpr Nanos kExtraWaits = 400 * kMillisecond;
 
 // The next count reads from so long before the last report, so that it misses nothing after it.
 constexpr Nanos kRunUp = 500 * kMillisecond;
+constexpr Nanos kPositionGrain =
+    50 * kMillisecond;  // Or from so much earlier, since not every run's place is kept.
 
 // A function may still treat what it holds as its earlier permissions let it.
 bool keeps_permissions(const recover::Span& span, size_t hop) {
@@ -65,7 +67,8 @@ CoarseVerifier::CoarseVerifier(const recover::Span& span, const Checkpoint& save
       has_one_version_(span.changes().size() == 1),
       hold_(kStallLimit + span.chain().max_delay_us() * kMicrosecond + kShortStall),
       follows_count_(!saved.counted.empty()) {
-  const size_t most_inside = std::min(bytes / shape_.size() / Transit::kBytesAnEntry, Transit::kMostInside);
+  const size_t most_inside =
+      std::clamp(bytes / shape_.size() / Transit::kBytesAnEntry, Transit::kLeastInside, Transit::kMostInside);
   for (const decide::Hop& shaped : shape_) {
     const decide::Rules& rules = shaped.rules;
     const size_t index = hops_.size();
@@ -74,8 +77,8 @@ CoarseVerifier::CoarseVerifier(const recover::Span& span, const Checkpoint& save
     if (Layout::is_function(index) && (shaped.kind != decide::Hop::kFunction ||
                                        (rules.may_drop && rules.may_send) || !keeps_permissions(span, index)))
       continue;
-    hop.transit.emplace(
-        Transit::Rules{rules.may_drop ? kBlockedAfter : kept, kept, rules.may_drop, rules.may_send, most_inside});
+    hop.transit.emplace(Transit::Rules{rules.may_drop ? kBlockedAfter : kept, kept, rules.may_drop,
+                                       rules.may_send, most_inside});
   }
   const Marks marks = steering_ ? steering_->marks_in(~Envelope{0}) : 0;
   for (const Layout::Source& listed : layout_.sources()) {
@@ -155,6 +158,9 @@ void CoarseVerifier::add(size_t index, tap::Tally tally, Nanos offset, Nanos err
   const Time whole = place(tally.stretches.front().first, tally.stretches.back().last);
   Counted next = source.positions.back().cursor;
   ++next.run;
+  if (const size_t known = source.positions.size();
+      known > 1 && whole.hi < source.positions[known - 2].time + kPositionGrain)
+    source.positions.pop_back();
   source.positions.push_back({whole.hi, next, offset});
   if (!source.is_counted) return;
   source.last = whole.lo;

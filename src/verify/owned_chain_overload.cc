@@ -70,7 +70,7 @@ void OwnedChain::give_up_backlog(std::string_view why) {
   coarse_spell_ = has_relapsed ? std::min(2 * coarse_spell_, kLongestSpell) : kShortestSpell;
   coarse_ = std::make_unique<CoarseReader>(
       host_.runtime, span, feeds_, *list_,
-      CoarseReader::Options{tenant(), coarse_spell_, decided_,
+      CoarseReader::Options{tenant(), coarse_spell_, decided_, host_.memory.room_of(tenant()),
                             [this](const Verdict& verdict) { host_.counters.add(verdict); }});
 }
 
