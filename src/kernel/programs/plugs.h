@@ -102,10 +102,12 @@ extern "C" __attribute__((noinline)) int use_seed(__sk_buff* seed) {
   if (queue == nullptr) return 0;
   put_label(seed, *state, {Label::kJunk, label.queue, static_cast<__u32>(queue->takes)});
   Sowing sowing{seed, queue, is_for_tx(label.queue) ? device_of(label.queue) : kHubDevice, 0};
-  const bool trimmed = trim(seed) != 0;
   if (label.kind == Label::kFillerSeed) {
+    // Each copy gets a buffer as large as the seed's own, and shares its pages. To trim the seed would move
+    // those into its buffer. But the queue's size table might take a frame of BIG TCP for a plug.
+    if (seed->len > kLongestFrame) trim(seed);
     call(BPF_FUNC_loop, label.amount, sow, &sowing, 0);
-  } else if (trimmed && add_tags(seed)) {
+  } else if (trim(seed) != 0 && add_tags(seed)) {
     sowing.time = label.amount;
     call(BPF_FUNC_loop, kMostPlugs + kFillerSize / 4, sow_plug, &sowing, 0);
   }
