@@ -264,7 +264,7 @@ Status HoldQueues::add(Direction direction) {
                                 : make_device("cwhold", group_, "ifb", describe_ifb);
   if (!made) return made.error();
   const int device = *made;
-  Status status = add_bucket(device, queue_limit(sent));
+  Status status = add_bucket(device, queue_limit(queue_number(sent, index)));
   if (status && takes_fences) status = attach(device, Direction::kRx, "on_fence");
   if (status) status = serve(device, static_cast<OwnDevice>(kFirstQueue + queue_number(sent, index)));
   if (status && !sent) {
