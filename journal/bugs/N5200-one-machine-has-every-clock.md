@@ -1,6 +1,6 @@
 # N5200: If one machine has all of a chain's taps and its verifier, what it misses in a standstill can read `drop`.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A developer (a model), while fixing [N4663](N4663-one-machine-bears-itself-out.md). It has been shown only in simulated time.
@@ -27,6 +27,6 @@ With 100,000 flows on seven shared cores a kill and a move changed none of 1.8 m
 
 **A wrong guess.** The first test set every clock back while traffic went on, and 32 packets read `inject`. No clock does that: the verifier's own had gone back too, so its doubt ended before times that it had already read. The test now pauses the machine.
 
-**Left.** A chain whose packets are only counted does not yet wait for the replicas (`OneMachine.Open_N5200_*`). A machine that has the ledger too is [N5450](N5450-one-machine-has-the-ledger-too.md).
+**Left.** A chain whose packets are only counted is counted up to the last answer, so its findings may come 0.4 s later. A machine that has the ledger too is [N5450](N5450-one-machine-has-the-ledger-too.md).
 
 **Test.** `OneMachine.*`.

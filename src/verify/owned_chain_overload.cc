@@ -76,7 +76,8 @@ void OwnedChain::give_up_backlog(std::string_view why) {
 
 void OwnedChain::tend_coarse() {
   note_clocks();
-  if (coarse_->tend(host_.lease_end) && !settings_.removed()) return;
+  if (has_one_clock_ && replica_clocks_->through() < kForever) replica_clocks_->ask([] {});  // For next time.
+  if (coarse_->tend(may_accuse_until()) && !settings_.removed()) return;
   catch_up_ = CatchUp();
   rewind();
 }

@@ -112,18 +112,13 @@ TEST(OneMachine, N5200_AlsoIfOneReplicaIsLostAndAnotherStandsStill) {
   });
 }
 
-TEST(OneMachine, Open_N5200_AlsoWhileItsPacketsAreOnlyCounted) {
+TEST(OneMachine, N5200_AlsoWhileItsPacketsAreOnlyCounted) {
   for (const Nanos standstill : {kLost, Nanos{0}}) {
     OneMachine chain({1, 2, 3});
     cut_off_replicas(chain);
     chain.world.after(4 * kSecond,
                       [&] { chain.verifier->program<SimVerifier>()->service.give_up_backlog(1); });
-    const PlayedChain::Counts found = chain.run(standstill);
-    if (standstill == 0) {
-      EXPECT_FALSE(found.empty());
-    } else {
-      EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, IsEmpty()), "drop ids");
-    }
+    EXPECT_EQ(chain.run(standstill).empty(), standstill > 0);
   }
 }
 
