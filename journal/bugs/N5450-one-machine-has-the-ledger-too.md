@@ -1,6 +1,6 @@
 # N5450: If one machine has a chain's taps, its verifier and its ledger, what it misses in a standstill can read `drop`.
 
-Status: open
+Status: limit
 Class: WRONG
 
 **Found by.** A developer (a model). It is what the fix of [N5200](N5200-one-machine-has-every-clock.md) leaves, and has been shown only in simulated time.
@@ -16,4 +16,7 @@ A replica elsewhere that does not answer adds no reading. So both get one answer
 
 The manual states it under [Standstills](../../docs/reference/verdicts.md#standstills). A ledger replica on a second machine ends it.
 
-**Test.** `OneMachine.Open_N5450_*`, which is expected to fail.
+**Test.** `OneMachine.N5450_*`.
+
+**Review of the proof,** by a second model. Accepted. The wall clock is no witness, since it may step, and a machine's other timers are the hypervisor's to stop too. With two machines, to wait for the one that is down would be safe.
+But it may be down for good, and a minority's loss must not stop the verdicts.

@@ -59,6 +59,7 @@ std::unique_ptr<ChainList> ChainList::open(Runtime& runtime, VerdictSink& sink, 
   }
   if (mark && checkpoint) list->checkpoint_ = *checkpoint;
   list->clocks_ = list->checkpoint_.clocks;
+  list->saved_readings_ = list->clocks_.taps.size();
   if (!checkpoint) list->forget_checkpoint();
   return list;
 }
@@ -95,10 +96,13 @@ bool ChainList::add(std::vector<Verdict> verdicts, ChainVerifier& verifier, cons
   // The next owner compares the mark's date with the note, so they must be by the same wall clock.
   const int64_t behind = clocks_.taps.empty() ? 0 : clocks_.taps.front().behind;
   const bool has_stepped = behind >= last_.behind + kLeastStepMs;
-  if (new_log || new_doubt || has_caught_up || has_stepped || verifier.must_save_checkpoint() ||
-      checkpoint_due(progress)) {
+  // It may hear only from the replicas that had not answered when the last note was taken.
+  const bool has_more_clocks = clocks_.taps.size() > saved_readings_;
+  if (new_log || new_doubt || has_caught_up || has_stepped || has_more_clocks ||
+      verifier.must_save_checkpoint() || checkpoint_due(progress)) {
     item.checkpoint = checkpoint_ = verifier.checkpoint();
     item.checkpoint->clocks = clocks_;
+    saved_readings_ = clocks_.taps.size();
     last_ = {
         runtime_.now(), progress.packets, outbox_.next_sequence(), encode(checkpoint_).size(), doubt_until_,
         behind};

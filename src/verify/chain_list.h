@@ -84,6 +84,7 @@ class ChainList {
   Mark mark_;
   Checkpoint checkpoint_;
   ClockNote clocks_;
+  size_t saved_readings_ = 0;  // In the last note that was saved.
   Nanos doubt_until_ = kLongAgo;
   bool skipping_ = false;
 

@@ -140,6 +140,14 @@ TEST(OneMachine, N5200_SoDoesTheNextOwnerWheneverItBegins) {
   }
 }
 
+// The chain has been idle since its taps were on several machines, so its note has no replica's clock.
+TEST(OneMachine, N5405_DoesNotBearItselfOutWhileAReplicaIsElsewhere) {
+  OneMachine chain({kShared, 2, 3});
+  chain.world.after(100 * kMillisecond, [&] { chain.verifier->kill(); });
+  chain.world.after(7 * kSecond, [&] { chain.verifier->start(); });
+  EXPECT_THAT(chain.run(kLost), IsEmpty());
+}
+
 TEST(OneMachine, AFindingWaitsForOneRoundTripAtMost) {
   OneMachine single({kShared});
   OneMachine among_others({1, 2, 3});
@@ -167,10 +175,8 @@ TEST(OneMachine, ACrashCostsNoBacklog) {
   }
 }
 
-TEST(OneMachine, Open_N5450_AMachineWithEveryClockSeesItsOwnStandstill) {
-  OneMachine chain({kShared});
-  const PlayedChain::Counts found = chain.run(kLost);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, IsEmpty()), "drop ids");
+TEST(OneMachine, N5450_AMachineWithEveryClockTakesItsStandstillForADrop) {
+  EXPECT_THAT(OneMachine({kShared}).run(kLost), kTold);
 }
 
 }  // namespace
