@@ -11,7 +11,7 @@ Class: WRONG
 
 That uncovered a second fault. A note that is saved as an owner begins has only the replicas that answered first, and its heir may first hear from others. So a note is saved again when it gains a clock.
 
-**Cost.** None of 1,000 runs then had a false finding. In 32, a true drop went untold in a backlog of unknown contents. In the twelve that we read, the machine led the ledger, and a replica had rebooted while the owner changed.
+**Cost.** None of 1,000 runs then had a false finding. In 32, a true drop went untold in a backlog of unknown contents. In 31 of those the machine led the ledger, the owner changed and a replica rebooted.
 An heir waits only for a majority, which may then have no clock that the note has.
 
 **Test.** `OneMachine.N5405_*`. `OneMachine.N5200_SoDoesTheNextOwner*` fails with the first half of the fix alone.

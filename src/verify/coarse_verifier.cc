@@ -292,7 +292,8 @@ void CoarseVerifier::follow_function(size_t index, const decide::Core* core) {
     const bool is_named = shape_[index].rules.may_drop && !shape_[index].rules.rewrites;
     is_named ? hop.transit->recall(name) : void(any_until = std::max(any_until, until));
   }
-  if (shape_[index].rules.may_drop) any_until = std::max(any_until, core->troubled_until());
+  // The core no longer lists what came out before its present, and the count never saw that enter.
+  if (shape_[index].rules.may_drop) any_until = std::max({any_until, core->troubled_until(), told_until_});
   hop.injections.add(kLongAgo, any_until + kWidestTime, Allowances::kAny);
 }
 

@@ -232,6 +232,28 @@ TEST(CoarseFunctions, N4150_OneThatMayDropIsToldOfItsInjectionAlone) {
   EXPECT_THAT(told_of_blocking_firewall(20'000, 1), ElementsAre(Pair("inject firewall", 1)));
 }
 
+TEST(CoarseFunctions, N5406_OneThatLetsBlockedPacketsGoAsTheCountBeginsIsNotAccused) {
+  PlayedChain chain;
+  const auto deal = [&](uint32_t serial) {
+    chain.deliver(PlayedChain::kFirewall, PlayedChain::packet(serial),
+                  serial % 50 == 0 ? 5 * kSecond : PlayedChain::kHopTime);
+  };
+  EXPECT_THAT(told_of_firewall(chain, deal), IsEmpty());
+}
+
+TEST_F(Coarse, Open_N5407_TellsAChangedEnvelope) {
+  begin_counting();
+  chain_.play = [&, chosen = sent_](size_t hop, Datagram datagram) {
+    if (hop != 4 || PlayedChain::serial(datagram) != chosen) return false;
+    alter_envelope(datagram, 1);
+    chain_.deliver(hop, datagram);
+    return true;
+  };
+  send(13 * kSecond);
+  const PlayedChain::Counts told = chain_.findings();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(told.empty()), "");
+}
+
 TEST(CoarseFunctions, Open_N5100_OneThatMayDropIsToldOfItsInjectionInASecondSpell) {
   const PlayedChain::Counts told = told_of_blocking_firewall(48'000, 2);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(told, ElementsAre(Pair("inject firewall", 1))), "");

@@ -1,6 +1,4 @@
 // A chain whose taps all share a machine, beside the machines of a ledger's replicas.
-#include <gtest/gtest-spi.h>
-
 #include "ledger.pb.h"
 #include "tests/verify/verdicts/played_chain.h"
 
