@@ -1,6 +1,6 @@
 # N2180: If neither its sender's SYN nor the link that it came by shows the sender's MTU, an inline tagger leaves a merged TCP frame of 1,451 to 1,500 bytes uncut, so that a later link loses it.
 
-Status: open
+Status: fixed
 Class: HARM
 
 **Found by.** A developer (a model), running the script of U45 again after its fix.
@@ -38,4 +38,13 @@ then hand the socket the same bytes, and Linux tells it no segment size. Promise
 
 **Test.** `Unmerger.N2180_AMergedFrameFitsATunnelThoughNoSynWasSeen`, which was the expected failure. The test of the link's MTU now sends a SYN first, since without one both of its cases are cut.
 
-**Undone.** That fix was db3fbd5a. A reviewer (a model) objected that it cuts whole segments against promise 1, which the requirements do not allow. The code and tests are as in ee3e5331, and `Unmerger.Open_N2180_*` is again expected to fail.
+**Undone.** That fix was db3fbd5a. A reviewer (a model) objected that it cuts whole segments against promise 1, which the requirements do not allow.
+
+**Fix.** The tagger cuts an unfinished TCP frame if it could not arrive whole: if it is longer than some link of its chain takes. So no frame that would have arrived is changed for that, and none is lost.
+Each inline tap asks the kernel for the MTU of the interfaces that it sends the chain's packets on, once a second at most, and gives the least with its news if that is under 1,600 bytes. The verifier tells the taggers the chain's least.
+
+A log's start is news, so this holds from the first packet of a chain that its verifier has taken. Until a new or restarted tagger hears from one, it knows only its own link. A link that changes is noticed with the chain's next packets.
+In those times the frame is lost as before, and reads `tap_overflow`: the only other choice is to cut in doubt. A link of under 1,330 bytes takes no piece of 1,280 either.
+
+**Test.** `Unmerger.N2180_*`, and `tests/bugs/kernel/short_merged_frame_meets_narrow_link.py` on the real programs. There only the link after the exit is narrow. Before the fix, the chain's first frame and the first after a restart of the tagger were lost.
+Now both arrive in two pieces, a frame that just fits arrives whole, and so does the long one once the link is widened. The script makes its frames itself, as an offload would leave them.

@@ -183,7 +183,7 @@ bool Unmerger::was_left_to_offload(uint32_t vni, const Parsed& packet) {
 Unmerger::Cut Unmerger::find_cut(const tap::Arrival& arrival) {
   const std::optional<uint32_t> vni = packet::read_vxlan(arrival.datagram);
   const size_t size = arrival.datagram.size();
-  if (!vni || (chains_.empty() && size > kLongestSyn && size <= kTunnelMtu)) return {};
+  if (!vni || (chains_.empty() && size > kLongestSyn && size <= kSafeMtu)) return {};
   const Parsed packet = packet::parse(arrival.datagram.subspan(kVxlanSize));
   if (const size_t mtu = mtu_in(packet); mtu != 0) note_mtu(*vni, packet, mtu);
   if (data_of(packet).empty()) return {};
@@ -192,11 +192,11 @@ Unmerger::Cut Unmerger::find_cut(const tap::Arrival& arrival) {
     if (const std::optional<Cut> cut = as_noted(*chain->second, packet, has_right_checksum(packet)))
       return *cut;
   }
-  if (!is_tcp(packet) || packet.body.size() <= kTunnelMtu) return {};
+  if (!is_tcp(packet) || packet.body.size() <= kSafeMtu || packet.payload >= kSafeMtu / 2) return {};
   const size_t sender = sender_of(*vni, packet);
   const auto [known, mtu] = mtus_[sender % mtus_.size()];
-  const bool is_long =
-      packet.body.size() > (known == sender ? mtu : kEthernetMtu) && packet.payload < kSafeMtu / 2;
+  const bool is_long = packet.body.size() > (known == sender ? mtu : kEthernetMtu) ||
+                       (longest_ && packet::awaits_offload(packet) && size > longest_(*vni, arrival.time));
   return {is_long && was_left_to_offload(*vni, packet) ? kSafeMtu - packet.payload : 0};
 }
 

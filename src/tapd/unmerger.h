@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <functional>
 #include <set>
 #include <vector>
 
@@ -14,6 +15,9 @@ namespace cw::node {
 // for a network card to cut. A socket gets that frame whole, and is not told the segments' size. This cuts it
 // as the card would. It touches only frames whose checksum was left to the card too.
 //
+// Such a frame may be one whole segment, which must stay as it is. So it is cut only if its sender's MTU
+// shows that it is merged, or if a link of its chain would lose it.
+//
 // What a function has merged is cut into the TCP segments or UDP datagrams that went in. Each of those
 // answers for one piece, so no frame can be made into more packets than its chain has sent.
 class Unmerger {
@@ -21,6 +25,10 @@ class Unmerger {
   // Of each chain's packets.
   static constexpr size_t kMostNoted = 16'384;
   static constexpr Nanos kMemory = 4 * kSecond;
+
+  // Gives the longest datagram that all the links of that VNI's chain take.
+  using Longest = std::function<size_t(uint32_t vni, Nanos now)>;
+  explicit Unmerger(Longest longest = {}) : longest_(std::move(longest)) {}
 
   // Remembers a packet of a known chain on its way to a function.
   void note(const tap::Arrival& arrival);
@@ -72,6 +80,7 @@ class Unmerger {
   static std::optional<Cut> as_noted(Chain& chain, const packet::Parsed& merged, bool may_be_sound);
   static std::optional<Cut> take_parts(Chain& chain, const packet::Parsed& merged, uint32_t size);
 
+  Longest longest_;
   boost::unordered_flat_map<uint32_t, std::unique_ptr<Chain>> chains_;  // By VNI.
   std::vector<Habit> habits_{4093};
   std::vector<std::pair<size_t, size_t>> mtus_{4093};  // Of recent senders.

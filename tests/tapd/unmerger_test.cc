@@ -1,6 +1,5 @@
 #include "tapd/unmerger.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "lab/traffic/packet_builder.h"
@@ -100,10 +99,18 @@ TEST(Unmerger, N2180_OrIfItIsLongerThanTheLinkThatItCameBy) {
   }
 }
 
-TEST(Unmerger, Open_N2180_AMergedFrameFitsATunnelThoughNoSynWasSeen) {
-  Unmerger unmerger;
-  const Sizes sizes = payloads_after_cut(unmerger, tcp(0, 1448, kOffloaded));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(sizes.front(), 1410), "");
+TEST(Unmerger, N2180_AMergedFrameFitsATunnelThoughNoSynWasSeen) {
+  Unmerger unmerger([](uint32_t /*vni*/, Nanos /*now*/) { return 1472; });
+  EXPECT_EQ(payloads_after_cut(unmerger, tcp(0, 1448, kOffloaded)), (Sizes{1240, 208}));
+}
+
+TEST(Unmerger, N2180_NoFrameThatFitsOrIsFinishedIsCutForALinksSake) {
+  for (const size_t data : {1300, 1410, 1459}) {
+    Unmerger unmerger([&](uint32_t /*vni*/, Nanos /*now*/) { return tcp(0, data).size(); });
+    EXPECT_EQ(payloads_after_cut(unmerger, tcp(0, data, kOffloaded)), Sizes{data});
+    EXPECT_EQ(payloads_after_cut(unmerger, tcp(0, data + 1, kOffloaded)), (Sizes{1240, data + 1 - 1240}));
+    EXPECT_EQ(payloads_after_cut(unmerger, tcp(0, data + 1)), Sizes{data + 1});
+  }
 }
 
 TEST(Unmerger, CutsWhatAFunctionMergedAsItWentIn) {
