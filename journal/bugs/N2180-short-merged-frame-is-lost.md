@@ -48,3 +48,5 @@ In those times the frame is lost as before, and reads `tap_overflow`: the only o
 
 **Test.** `Unmerger.N2180_*`, and `tests/bugs/kernel/short_merged_frame_meets_narrow_link.py` on the real programs. There only the link after the exit is narrow. Before the fix, the chain's first frame and the first after a restart of the tagger were lost.
 Now both arrive in two pieces, a frame that just fits arrives whole, and so does the long one once the link is widened. The script makes its frames itself, as an offload would leave them.
+
+**Review,** by a second model. The script failed on the programs without the fix, and passed with it. The chain's narrowest link counts for all its frames, so one that would have taken a wider instance is cut too. What is left is [N5404](N5404-merged-frame-before-the-links-are-known.md).
