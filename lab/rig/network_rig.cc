@@ -16,7 +16,9 @@ constexpr ChainId kChain = 1;
 constexpr Nanos kService = 20 * kMicrosecond;
 constexpr Nanos kSlack = 20 * kMillisecond;  // For the drift of the taps' wall clocks.
 
-std::string letter(int instance) { return {static_cast<char>('a' + instance)}; }
+std::string letter(int instance) {
+  return static_cast<char>('a' + instance % 26) + (instance < 26 ? "" : std::to_string(instance / 26));
+}
 std::string node_at(int stage, int instance) { return sim_tap_name(stage) + letter(instance); }
 
 std::string new_key(Random& random) { return Key{}.derive(std::to_string(random.bits())).to_bytes(); }
@@ -288,7 +290,7 @@ void NetworkRig::cross_link(int stage, int from, Flight flight) {
   if (stages_[end == 0 ? last_stage() : end].routed) route(flight.datagram, 0xff);
   const LinkSettings way{.delay = (50 + 30 * to) * kMicrosecond + (flight.back ? back_delay_ : 0),
                          .jitter = 80 * kMicrosecond};
-  const int arm = to + (flight.back ? kMostInstances : 0);
+  const int arm = to / 16 * 32 + to % 16 + (flight.back ? 16 : 0);
   Link& link = stages_[stage].links.try_emplace(arm, way, scramble(stage, arm)).first->second;
   world_.after(link.arrival(world_.now()) - world_.now(),
                [=, this, flight = std::move(flight)]() mutable { arrive(stage, to, std::move(flight)); });
@@ -310,7 +312,7 @@ void NetworkRig::arrive(int stage, int instance, Flight flight) {
 }
 
 void NetworkRig::leave_function(int stage, int instance, Flight flight) {
-  route(flight.datagram, stage * kMostInstances + instance);
+  route(flight.datagram, stage * 16 + instance);
   world_.after(kService, [=, this, flight = std::move(flight)] {
     watch(stage, instance, tap::Side::kOut, flight);
     cross_link(next_stage(stage, flight.back), instance, flight);

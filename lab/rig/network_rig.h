@@ -90,6 +90,7 @@ class NetworkRig {
   sim::Process& tap(int stage, int instance);
   sim::Process& verifier() { return *verifier_; }
   const std::vector<Verdict>& verdicts() const { return ledger_.chains.at(settings_.id()).verdicts; }
+  const std::string& saved_mark() const { return ledger_.chains.at(settings_.id()).saved.mark; }
 
  private:
   struct Running : Stage {

@@ -8,7 +8,7 @@
 // of its instances, and a packet passes any one of them.
 namespace cw {
 
-inline constexpr int kMostInstances = 16;  // Of one stage.
+inline constexpr int kMostInstances = 64;  // Of one stage.
 
 // A number is not given out in the change that frees it.
 inline constexpr uint32_t kInstanceNumbers = 2 * kMostInstances;

@@ -11,7 +11,7 @@ namespace cw::ledger {
 // Of a command's verdicts, by bytes_at_most(). A verifier's largest batch is well below it.
 inline constexpr size_t kMaxCommandWeight = 4 << 20;
 
-inline constexpr size_t kMaxMarkBytes = 1 << 10;
+inline constexpr size_t kMaxMarkBytes = 8 << 10;  // It has a part for each tagger.
 inline constexpr size_t kMaxCheckpointBytes = 4 << 20;
 
 // Judges the writes of one command, in order. Each must be for another chain.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cassert>
 #include <map>
 
 #include "chain.pb.h"
@@ -14,6 +15,7 @@ struct Cause {
   Reason reason = Reason::kNone;
 
   decide::Cause packed() const {
+    assert(static_cast<uint8_t>(reason) < (decide::kMayBeOld & 31));  // So it is none of the core's own.
     return source.instance << 10 | source.point << 5 | static_cast<uint8_t>(reason);
   }
   static Cause unpack(decide::Cause cause) {

@@ -3,6 +3,7 @@
 
 #include "base/verdict_text.h"
 #include "lab/rig/network_rig.h"
+#include "ledger/write_check.h"
 #include "verify/limits.h"
 
 namespace cw::lab::instances_test {
@@ -347,6 +348,37 @@ TEST_F(Instances, EachTaggerHasItsOwnBlocks) {
   rig->verifier().restart();
   run(8);
   expect_clean();
+}
+
+TEST_F(Instances, GuestsSpanSixtyFourServers) {
+  taggers = 64;
+  open(1, 1, 64, 20'000);
+  rig->verifier().restart();
+  run(5);
+  EXPECT_LT(rig->lag(), 2 * kSecond);
+  EXPECT_GE(rig->clean_share(since, since + 3 * kSecond), 0.99);
+  rig->steer(0, {63});
+  rig->steer(kExit, {63});
+  for (const NetworkRig::Deed deed : {NetworkRig::Deed{Kind::kModify, kFirewall}, {Kind::kInject, kExit}}) {
+    rig->tamper(deed);
+    run(5);
+  }
+  EXPECT_THAT(findings(), ElementsAre("modify tagger[l2]>fw", "inject ids>exit[l2]"));
+  EXPECT_LE(rig->saved_mark().size(), ledger::kMaxMarkBytes / 2);  // As many again may be leaving.
+}
+
+// Its number needs all the bits of a gap's cause.
+TEST_F(Instances, TheTapWithTheHighestNumberIsNamedWhenItIsBlind) {
+  open(1, 1, 2);
+  rig->list(kExit, {0, 1, 127});
+  rig->steer(kExit, {0, 127});
+  run(3);
+  rig->tap(kExit, 127).kill();
+  run(5);
+  rig->verifier().restart();
+  run(5);
+  EXPECT_THAT(findings(), IsEmpty());
+  EXPECT_THAT(blind_taps(), testing::AllOf(testing::Not(IsEmpty()), Each("exit[x4]")));
 }
 
 TEST_F(Instances, ADeadTaggerDoesNotHoldUpTheOthers) {
