@@ -93,7 +93,8 @@ struct Function {
 
   // Null for most steps of a long test.
   std::unique_ptr<Interior> successor() {
-    if (++steps > 200 && !std::has_single_bit(steps)) return nullptr;
+    ++steps;
+    if (steps > 200 && !std::has_single_bit(steps)) return nullptr;
     auto restored = std::make_unique<Interior>(Digester(Key{}.derive("another")), callbacks);
     EXPECT_TRUE(restore_from(snapshot_of(interior), *restored));
     return restored;
