@@ -2,7 +2,7 @@
 
 **Problem.** The ports' script changes one port a second, on one server, with drops alone. It cannot say what share of a cloud's packets is covered. [The lab](../docs/internals/lab.md#a-living-cloud) describes `bench cloud`.
 
-## Figures
+## First figures
 
 Two runs of five minutes, on three cores of a 32-core Xeon VM whose load average was 55 to 100 from other builds and tests. No quiet run has been made. Both were before N4723's fix.
 
@@ -17,15 +17,57 @@ Two runs of five minutes, on three cores of a 32-core Xeon VM whose load average
 | Wrong verdicts | 0 | 1, see below | 0 |
 | `status` stayed healthy | no | no | yes |
 
-So the goals are not met. A third run (seed 5) shared its cores with three test programs, and had 72.6%, 1,240 of 1,266 deeds and no wrong verdict.
+So the goals were not met. A third run (seed 5) shared its cores with three test programs, and had 72.6%, 1,240 of 1,266 deeds and no wrong verdict.
 
 - The reload cost about 3,000 packets in seed 7, and one or two deeds in each run. The other untold deeds were in gaps at no planned fault, probably [N4692](bugs/N4692-a-ports-lost-race-blinds-the-chain.md) under load.
 - After the new key, a migration's copies had no `switched` label for about half a minute, and so were critical. That is N4723. Two such incidents in each run had begun earlier with a deed; whether the fix removes both is not measured.
 - In seed 7 a guest stopped and lost 26 packets, and started again. An injection in that connection 1.2 to 1.4 s later was told with one of the losses as a `modify`, with `inject` under `or`. The manual allows that for 3 s.
-  The checker allowed 1 s, and counted it as wrong. It now allows 3 s; the run was not repeated.
-- A planned move alone makes `status` unhealthy: [N4691](bugs/N4691-status-stuck-at-a-planned-move.md).
+  The checker allowed 1 s, and counted it as wrong. It was widened to 3 s, which is reviewed below.
+- A planned move alone made `status` unhealthy: [N4691](bugs/N4691-status-stuck-at-a-planned-move.md).
 - Shorter runs found [N4690](bugs/N4690-lost-forgery-reads-as-reroute.md).
 - Seed 6 once logged "chain web is not watched: cannot look for an interface: No such device", as a port went. That was not traced.
+
+## What each step gained
+
+Each row is one run of five minutes, on four cores of the same VM. Other builds and tests kept its load at 30 to 120, and no quiet run has been made. The steps add up.
+
+| Step | Seed | Coverage | Deeds untold | Wrong | Needless critical | `status` complaints |
+|---|---|---|---|---|---|---|
+| Before | 7 | 92.4% | 6 of 1,388 | 0 | 0 | 10 |
+| [Reloads](reloads.md), and 1.2 s for an idle server | 7 | 86.6% | 3 of 1,381 | 1 | 0 | 8 |
+| The map is filled before attaching (N4692) | 6 | 98.9% | 0 of 1,161 | 0 | 0 | 3 |
+| N5302, N4691, 0.8 s, and no rest when a port goes | 7 | 99.4% | 0 of 1,392 | 0 | 1, the checker's | 0 |
+| The same | 6 | 95.4% | 5 of 1,155 | 0 | 2 | 2 |
+| The same, with the checker's fix | 6 | 96.8% | 3 of 1,163 | 0 | 0 | 2 |
+| The same, beside our own tests | 8 | 98.6% | 0 of 1,258 | 0 | 2 | 4 |
+
+- **The untold deeds** were all in gaps. Before, four were at the reload, one at a port's birth, and one in seconds when two servers' taps were silent.
+- **The second row is worse** because taps lost the race at most births for a minute. Its wrong verdict was real: [N5302](bugs/N5302-frame-logged-for-another-point.md). We first suspected the checker, and the new limit.
+- **The fifth and sixth rows** each had two or three spells of 2 to 6 s in which a guest server's taps were late or silent ([N5304](bugs/N5304-taps-stall-at-a-port-change.md)). All their untold deeds were in those. So the goals are met only in a run without such a spell.
+- **The last row's incidents** are real: [N5305](bugs/N5305-copies-lose-their-label-at-a-move.md). Its reload left a gap of about 2 s, in which the new taps said that they could not watch the chain.
+- **The fourth row's incident** was a real injection in a connection that had just migrated, and the product had labelled every copy. The checker gave the label to the injection, since one copy was sent microseconds before its block began. It now allows the 20 ms that it does elsewhere. The fifth row's two were before that fix, and were not traced.
+- **What the fourth row lacks** of 100%: the run's last round, which nothing carries (0.17%); the round before the new key (0.18%); the last round of a server whose guests have all stopped (0.07%); and `timing_noise` (0.14%).
+- A tagger held nothing for 0.1 s whenever a port went, lest later frames pass held ones. A port that has gone has none. Without that rest `timing_noise` fell from 2,990 packets to 962 and 1,899, under loads that differed.
+
+## An idle server
+
+A packet is lost once later ones have overtaken it on the way to every instance. While one server's guests were idle, each drop therefore waited 3 s ([N5301](bugs/N5301-idle-exit-holds-up-the-chain.md)).
+
+| Option | Why not, by reading |
+|---|---|
+| Leave out a server that has no port | It accuses nobody sooner. But it needs a new lapse, and does nothing for guests that are merely silent, which is the usual case with 64 servers. |
+| Let other flows' verdicts pass the waiting block | The mark is one place in each tagger's log. The chain would still be behind. |
+| A shorter limit on every link with instances | A busy function's long queue would be accused beside a fast one. |
+| **0.8 s on a switched link to the exit, once the packet is overtaken at any instance** | Built. |
+
+The cost: if one server's switch holds packets for 0.8 to 3 s while another's works, they now read `drop`. With one instance they already did after 0.4 s. We tried 1.2 s first. A block may have ended 0.4 s before the drop in its round, and `status` still complained twice in a run.
+
+## The checker's window
+
+It takes a drop and an injection for one `modify`. The manual allows that only for an injection that comes while the dropped packet may still be inside: 3 s at most, and 0.5 s for dating by runs.
+So 1 s was too strict, and 3 s is right. But it was measured from the verdict's span, either way, which let an injection come 5 s before or after the drop. It is now measured between the two, and forward only.
+
+It is still laxer than the promises in three ways. It does not know when a packet was overtaken, which cuts the limit to 0.4 s. A sequel needs only some harm to its connection within 30 s. And a gap of any tap within 1 s makes an untold deed not wrong, though it still counts as untold.
 
 ## Choices
 

@@ -4,7 +4,7 @@
 
 **The rule: each frame is logged once, by the old process or the new.** The verifier is not told, and did not change. It reconnects, and reads on in the same logs.
 
-**Measured.** `tests/bugs/kernel/reloads_hide_deeds.py` reloads all three taps twenty times under eight kinds and places of deed. Its first two runs, with tcx and with filters, told all 2,656, and no packet was of unknown contents.
+**Measured.** `tests/bugs/kernel/reloads_hide_deeds.py` reloads all three taps twenty times under eight kinds and places of deed. Its first two runs, with tcx and with filters, told all 2,656, and no packet was of unknown contents. Twenty more, four at a time on four cores, passed too.
 In `bench cloud` a reload took 0.4 to 0.5 s, on a machine with a load of 50 to 110. No verdict was late, and 160 to 930 packets were only `intact`.
 
 ## Several hooks
