@@ -44,7 +44,7 @@ Each row is one run of five minutes, on four cores of the same VM. Other builds 
 - **The untold deeds** were all in gaps. Before, four were at the reload, one at a port's birth, and one in seconds when two servers' taps were silent.
 - **The second row is worse** because taps lost the race at most births for a minute. Its wrong verdict was real: [N5302](bugs/N5302-frame-logged-for-another-point.md). We first suspected the checker, and the new limit.
 - **The fifth and sixth rows** each had two or three spells of 2 to 6 s in which a guest server's taps were late or silent ([N5304](bugs/N5304-taps-stall-at-a-port-change.md)). All their untold deeds were in those. So the goals are met only in a run without such a spell.
-- **The last row's incidents** are real: [N5305](bugs/N5305-copies-lose-their-label-at-a-move.md). Its reload left a gap of about 2 s, in which the new taps said that they could not watch the chain.
+- **The last row's incidents** are real: [N5305](bugs/N5305-copies-lose-their-label-at-a-move.md). Its reload was followed by a gap of about 2 s: [N5306](bugs/N5306-reloaded-tap-doubts-a-reused-name.md).
 - **The fourth row's incident** was a real injection in a connection that had just migrated, and the product had labelled every copy. The checker gave the label to the injection, since one copy was sent microseconds before its block began. It now allows the 20 ms that it does elsewhere. The fifth row's two were before that fix, and were not traced.
 - **What the fourth row lacks** of 100%: the run's last round, which nothing carries (0.17%); the round before the new key (0.18%); the last round of a server whose guests have all stopped (0.07%); and `timing_noise` (0.14%).
 - A tagger held nothing for 0.1 s whenever a port went, lest later frames pass held ones. A port that has gone has none. Without that rest `timing_noise` fell from 2,990 packets to 962 and 1,899, under loads that differed.

@@ -5,7 +5,7 @@
 **The rule: each frame is logged once, by the old process or the new.** The verifier is not told, and did not change. It reconnects, and reads on in the same logs.
 
 **Measured.** `tests/bugs/kernel/reloads_hide_deeds.py` reloads all three taps twenty times under eight kinds and places of deed. Its first two runs, with tcx and with filters, told all 2,656, and no packet was of unknown contents. Twenty more, four at a time on four cores, passed too.
-In `bench cloud` a reload took 0.4 to 0.5 s, on a machine with a load of 50 to 110. No verdict was late, and 160 to 930 packets were only `intact`.
+In `bench cloud` a reload took 0.4 to 0.5 s, on a machine with a load of 50 to 110. A few hundred packets, and at most 930, were only `intact`.
 
 ## Several hooks
 
@@ -39,5 +39,5 @@ A tap that starts from its disk is blind until the cluster confirms its rows. Th
 ## Not done
 
 - Half a fragmented VXLAN datagram at the cut still makes it a restart, for all of that tap's chains.
-- [N3380](bugs/N3380-reload-loses-left-chains-log.md).
+- [N3380](bugs/N3380-reload-loses-left-chains-log.md) and [N5306](bugs/N5306-reloaded-tap-doubts-a-reused-name.md).
 - A tagger in tcx waits a grace period for each port's second program. A reload with hundreds of ports was not timed.
