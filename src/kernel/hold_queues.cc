@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cassert>
+#include <ranges>
 #include <sstream>
 #include <system_error>
 #include <thread>
@@ -24,7 +25,11 @@ using packet::load;
 
 constexpr uint16_t kNew = NLM_F_CREATE | NLM_F_EXCL;
 constexpr uint16_t kSortingPriority = 1;
-constexpr uint16_t kQueuesPriority = 2;
+
+// The hub tries these in turn, and the first queues are taken most.
+TcFilter filter_for_queue(int hub, size_t index) {
+  return {hub, Direction::kTx, 1, static_cast<uint16_t>(kSortingPriority + 1 + index)};
+}
 
 // A process's devices are all in one group, by which a later process finds them, and Linux removes them at
 // once. A tagger has several groups, since in a reload two of its processes have devices.
@@ -268,8 +273,8 @@ Status HoldQueues::add(Direction direction) {
   if (status && takes_fences) status = attach(device, Direction::kRx, "on_fence");
   if (status) status = serve(device, static_cast<OwnDevice>(kFirstQueue + queue_number(sent, index)));
   if (status && !sent) {
-    status = TcFilter{hub_, Direction::kTx, index + 1, kQueuesPriority}.attach_redirecting(
-        program_.function("is_for_queue"), device, index);
+    status =
+        filter_for_queue(hub_, index).attach_redirecting(program_.function("is_for_queue"), device, index);
   }
   if (status) queues_[static_cast<size_t>(direction)].push_back(device);
   return status;
@@ -329,7 +334,8 @@ bool HoldQueues::work() const {
           TcFilter{prod_loop_.front(), Direction::kTx, 1, kSortingPriority}.program() != 0) &&
          TcFilter{hub_, Direction::kTx, 1, kSortingPriority}.program() != 0 &&
          TcFilter{queues_[1].front(), Direction::kRx, 1, kSortingPriority}.program() != 0 &&
-         TcFilter{hub_, Direction::kTx, 0, kQueuesPriority}.handles_at_priority().size() == queues_[0].size();
+         std::ranges::all_of(std::views::iota(size_t{0}, queues_[0].size()),
+                             [this](size_t index) { return filter_for_queue(hub_, index).program() != 0; });
 }
 
 }  // namespace cw::kernel
