@@ -35,7 +35,8 @@ class Link : public Channel {
   };
 
   // `address` is empty for a link that was accepted.
-  Link(boost::asio::io_context& context, TlsSession tls, std::string address, Owner& owner, Traffic& traffic);
+  Link(const boost::asio::any_io_executor& loop, TlsSession tls, std::string address, Owner& owner,
+       Traffic& traffic);
 
   void send_frame(const Frame& frame);
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <map>
 #include <set>
@@ -15,7 +14,7 @@ namespace cw::io {
 // costs no system call here.
 class PendingCalls {
  public:
-  explicit PendingCalls(boost::asio::io_context& context) : timer_(context) {}
+  explicit PendingCalls(const boost::asio::any_io_executor& loop) : timer_(loop) {}
 
   // Returns the call's number on the link. The link must live until fail_all().
   uint32_t add(Link& link, Nanos timeout, Runtime::Reply reply);
