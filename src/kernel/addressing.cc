@@ -19,19 +19,27 @@ constexpr uint16_t kVlanIdMask = 0x0fff;
 
 template <typename Value>
 bool has(const std::vector<Value>& list, const Value& value) {
-  return std::ranges::find(list, value) != list.end();
+  static_assert(std::has_unique_object_representations_v<Value>);
+  // An array's == would call memcmp.
+  for (const Value& each : list) {
+    if (__builtin_memcmp(&each, &value, sizeof value) == 0) return true;
+  }
+  return false;
+}
+
+bool is_zero(const MacAddress& address) {
+  return (load<uint32_t>(address.data()) | load<uint16_t>(&address[4])) == 0;
 }
 
 // A bridge drops a frame from a group or from nobody. On the loopback, both addresses are zeros.
 bool has_right_macs(const Ends& ends, const Record& record, Bytes frame) {
   const auto to = load<MacAddress>(frame.data());
   const auto from = load<MacAddress>(&frame[packet::kLinkAddressSize]);
-  if (packet::is_group(from[0]) || (from == MacAddress() && to != from)) return false;
+  if (packet::is_group(from[0]) || (is_zero(from) && !is_zero(to))) return false;
   return ends.macs.empty() ? (record.flags & Record::kForHost) != 0 : has(ends.macs, to);
 }
 
-bool has_right_vlan(const Ends& ends, const Record& record, Bytes frame, const Parsed& outer) {
-  if (outer.body.data() != &frame[packet::kEthernetSize]) return false;  // The kernel keeps one tag outside.
+bool has_right_vlan(const Ends& ends, const Record& record) {
   if (record.vlan_type == 0) return ends.vlan == 0;
   return ntohs(record.vlan_type) == packet::kEtherVlan && (record.vlan_tag & kVlanIdMask) == ends.vlan;
 }
@@ -62,9 +70,22 @@ bool reaches_plainly(const Ends& ends, Bytes frame) {
 
 bool reaches_by_tunnel(const Ends& ends, const Record& record, Bytes frame, const Parsed& outer) {
   const Connection& hosts = outer.connection;
+  const bool is_untagged = outer.body.data() == &frame[packet::kEthernetSize];  // One tag is kept outside.
   return has(ends.from, {hosts.src, hosts.family}) && has(ends.to, {hosts.dest, hosts.family}) &&
-         has_right_macs(ends, record, frame) && has_right_vlan(ends, record, frame, outer) &&
+         has_right_macs(ends, record, frame) && is_untagged && has_right_vlan(ends, record) &&
          has_usual_headers(ends, outer);
+}
+
+[[gnu::flatten]] bool reaches_by_usual_tunnel(const Ends& ends, const Record& record, Bytes frame) {
+  const auto has_ipv4 = [](const std::vector<IpAddress>& list, const uint8_t* address) {
+    for (const IpAddress& each : list) {
+      if (each.family == 4 && load<uint32_t>(each.bytes.data()) == load<uint32_t>(address)) return true;
+    }
+    return false;
+  };
+  const uint8_t* ip = &frame[packet::kEthernetSize];
+  return has_ipv4(ends.from, ip + 12) && has_ipv4(ends.to, ip + 16) && has_right_macs(ends, record, frame) &&
+         has_right_vlan(ends, record);
 }
 
 bool is_dropped_for_congestion(const Ends& ends, const Parsed& outer, Bytes datagram) {

@@ -1,6 +1,9 @@
 #include "kernel/frames.h"
 
+#include <arpa/inet.h>
 #include <gmock/gmock.h>
+
+#include <random>
 
 #include "packet/digester.h"
 #include "packet/offload.h"
@@ -41,6 +44,76 @@ Packet in_tunnel(const Packet& frame, const char* from = "192.0.2.8", const char
       {.connection = lab::make_connection(packet::kUdp, from, 9, to, 4789), .payload = in_vxlan(frame, 5)});
   std::ranges::copy(std::array<uint8_t, 12>{2, 0, 0, 0, 0, 9, 2, 0, 0, 0, 0, 8}, outer.begin());
   return outer;
+}
+
+// A tunnel's frame or a train, with a few changes to its outer headers and to what the kernel says of them.
+Packet random_tunnel_entry(std::mt19937& random) {
+  constexpr size_t kOuterSize = kTransport + packet::kUdpSize;
+  const auto now_and_then = [&](unsigned one_in) { return random() % one_in == 0; };
+  Packet frame = in_tunnel(Packet(random() % 100, 7));
+  if (now_and_then(2)) frame[random() % kOuterSize] ^= 1 << random() % 8;
+  if (now_and_then(8)) frame[random() % kOuterSize] = 0;
+  if (now_and_then(8)) frame[kIp + 1] = random() % 4;
+  if (!now_and_then(8)) lab::fix_checksums(frame);
+  if (now_and_then(4)) packet::store<uint16_t>(&frame[kTransport + 6], 0);
+  Record record{.flags = static_cast<uint8_t>(random() % 8), .form = Record::kTunnel};
+  if ((record.flags & Record::kUnfinished) != 0) {
+    const uint64_t seed = packet::sum_words(Bytes(frame).subspan(kIp + 12, 8)) +
+                          __builtin_bswap32(packet::kUdp + frame.size() - kTransport);
+    if (!now_and_then(8)) packet::store(&frame[kTransport + 6], packet::fold(seed));
+    record.checksum_start = now_and_then(16) ? 0 : kTransport - (now_and_then(16) ? 2 : 0);
+    record.checksum_offset = now_and_then(16) ? 4 : 6;
+  }
+  if (now_and_then(8)) record.vlan_type = htons(packet::kEtherVlan);
+  record.vlan_tag = random() % 2;
+  if (now_and_then(16)) frame.resize(frame.size() + random() % 17 - 8);
+
+  TrainHead head{.frame_size = static_cast<uint32_t>(frame.size())};
+  head.end = head.frame_size + 1 - random() % 8;
+  std::copy_n(frame.begin(), std::min(frame.size(), sizeof head.bytes), head.bytes);
+  if (now_and_then(2)) {
+    frame.erase(frame.begin(), frame.begin() + kOuterSize);
+    record.form = Record::kDatagrams;
+    record.segment_size = 8 + random() % 60;
+  }
+  record.size = frame.size();
+  Packet room(sizeof record + (frame.size() + 7) / 8 * 8 + sizeof head);
+  packet::store(room.data(), record);
+  std::ranges::copy(frame, room.begin() + sizeof record);
+  packet::store(&room[room.size() - sizeof head], head);
+  return room;
+}
+
+TEST(Frames, AUsualTunnelIsTheSameByEitherWay) {
+  std::vector<Ends> all_ends;
+  for (const std::string ends : {"", " from 192.0.2.8 to 192.0.2.9",
+                                 " from 192.0.2.7 from 192.0.2.8 to 192.0.2.9 mac 02:00:00:00:00:09"})
+    all_ends.push_back(parse_point("eth0:rx:4789" + ends)->ends);
+  all_ends.push_back(all_ends.back());
+  all_ends.back().vlan = 1;
+  all_ends.push_back({.vni = 6});
+  const auto plain = [](const tap::Arrival& each) {
+    return std::tuple(Packet(each.datagram.begin(), each.datagram.end()), each.time, each.astray,
+                      each.outer_ecn, each.raised_id.by, each.merged);
+  };
+  Frames frames({});
+  std::mt19937 random(1);
+  size_t usual = 0;
+  for (int round = 0; round < 300'000; ++round) {
+    Packet room = random_tunnel_entry(random);
+    Packet copy = room;
+    const Ends& ends = all_ends[random() % all_ends.size()];
+    std::vector<tap::Arrival> quick;
+    std::vector<tap::Arrival> full;
+    if (!Frames::read_usual(Frames::Entry::in(room), ends, round, quick)) {
+      ASSERT_TRUE(quick.empty() && room == copy) << round;
+      continue;
+    }
+    ++usual;
+    ASSERT_EQ(frames.read_any(Frames::Entry::in(copy), ends, round, full), Frames::Outcome::kRead) << round;
+    ASSERT_TRUE(std::ranges::equal(quick, full, {}, plain, plain)) << round;
+  }
+  EXPECT_GT(usual, 30'000);
 }
 
 class FramesTest : public testing::Test {
