@@ -31,6 +31,23 @@ TEST(Plan, PutsTheFunctionsOnThreeOtherServersAtRandom) {
   EXPECT_GT(first_links.size(), 300);
 }
 
+TEST(Plan, AServerHasOneWitnessWhereNoChainHasTwoFunctionsThere) {
+  for (const size_t servers : {3, 4}) {
+    const auto plan = make_plan(
+        {.servers_per_host = servers, .one_witness = true, .first_port = 7000, .attach = Attach::kKernel},
+        {.chains = 50}, "data");
+    ASSERT_TRUE(plan) << plan.error().message;
+    EXPECT_EQ(std::ranges::count(plan->settings.nodes, node::Role::kWitness, &node::NodeSettings::role),
+              servers == 4 ? 4 : 9);
+    for (const ChainPlan& chain : plan->chains) {
+      const pb::ChainSpec spec = plan->spec(chain);
+      std::set<std::string> witnesses;
+      for (const pb::FunctionSpec& function : spec.functions()) witnesses.insert(function.witness());
+      EXPECT_EQ(witnesses.size(), 3);
+    }
+  }
+}
+
 TEST(Plan, UsesWhatOtherServersThereAre) {
   for (const size_t servers : {1, 2, 3}) {
     for (const ChainPlan& chain : local_plan(servers, {.chains = 50}).chains) {
