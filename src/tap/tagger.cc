@@ -74,6 +74,13 @@ void Tagger::schedule(TaggedChain& chain) {
   timers_.emplace(timer, chain.id());
 }
 
+Nanos Tagger::holds_nothing_until(Nanos now) const {
+  Nanos until = kForever;
+  for (auto timer = timers_.begin(); timer != timers_.end() && until > now; ++timer)
+    until = std::min(until, chains_.at(timer->second).chain->holds_nothing_until(now));
+  return until;
+}
+
 void Tagger::tick(Nanos through, Nanos now) {
   for (size_t work = 0; work < kFlowsPerPart && !timers_.empty() && timers_.begin()->first <= through;) {
     Entry& entry = chains_.at(timers_.begin()->second);
