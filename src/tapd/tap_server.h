@@ -77,7 +77,7 @@ class TapServer {
   using Job = std::function<void(TapPump&)>;
 
   TapServer(Runtime& runtime, const TapServerOptions& options, std::vector<io::UdpSocket> sockets,
-            std::unique_ptr<kernel::Watcher> watcher, io::Descriptor wake);
+            std::unique_ptr<kernel::Watcher> watcher, io::Descriptor wake, io::Descriptor alarm);
 
   Result<std::string> serve_pull(const std::string& request);
   std::vector<std::string> addresses_in(const pb::Chain& settings) const;
@@ -86,6 +86,7 @@ class TapServer {
   bool run_while_asleep(const Job& job);
   void run_and_wait(const Job& job);
 
+  void set_alarm(Nanos time);
   void stop();
   void forward();
   void run_next_job();
@@ -106,7 +107,9 @@ class TapServer {
   // The data thread lets go of these only while it sleeps for want of packets.
   std::mutex pump_mutex_;
   std::unique_ptr<TapPump> pump_;
-  Nanos asleep_until_ = kForever;
+  Nanos asleep_until_ = kForever;  // By its own timeout.
+  io::Descriptor alarm_;  // Ends its long sleeps. A pull puts that off, and so spares it the wake-up.
+  Nanos alarm_at_ = kForever;
 
   // The data thread's alone.
   io::Pacer pacer_;
