@@ -35,7 +35,7 @@ struct Rally {
 class ChannelEnd final : public io::Channel {
  public:
   ChannelEnd(asio::io_context& context, io::TlsSession tls, Rally& rally)
-      : Channel(context.get_executor(), std::move(tls)), rally_(rally) {}
+      : Channel(context, std::move(tls)), rally_(rally) {}
 
   void start(Socket socket, bool /*client*/) { adopt(std::move(socket)); }
   void serve() { send(rally_.message); }

@@ -57,14 +57,14 @@ void Channel::connect(const HostPort& peer) {
     return socket_.async_connect({asio::ip::make_address(peer.host), peer.port}, connected);
   }
   // An old address costs only a retry, since the peer must prove who it is.
-  Names::of(socket_.get_executor())
-      .find(peer.host, kForever, socket_.get_executor(),
-            [self = shared_from_this(), port = peer.port, connected](const Names::Addresses& addresses) {
-              if (!addresses) return self->lose(addresses.error().message);
-              std::vector<tcp::endpoint> endpoints;
-              for (const auto& address : *addresses) endpoints.emplace_back(address, port);
-              if (!self->closed()) asio::async_connect(self->socket_, endpoints, connected);
-            });
+  asio::use_service<Names>(context_).find(
+      peer.host, kForever,
+      [self = shared_from_this(), port = peer.port, connected](const Names::Addresses& addresses) {
+        if (!addresses) return self->lose(addresses.error().message);
+        std::vector<tcp::endpoint> endpoints;
+        for (const auto& address : *addresses) endpoints.emplace_back(address, port);
+        if (!self->closed()) asio::async_connect(self->socket_, endpoints, connected);
+      });
 }
 
 void Channel::begin() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <memory>
 #include <string>
@@ -22,7 +23,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   using Socket = boost::asio::ip::tcp::socket;
 
   // With an empty `tls` the bytes go in the clear.
-  Channel(const boost::asio::any_io_executor& loop, TlsSession tls) : socket_(loop), tls_(std::move(tls)) {}
+  Channel(boost::asio::io_context& context, TlsSession tls)
+      : context_(context), socket_(context), tls_(std::move(tls)) {}
   virtual ~Channel() = default;
 
   // With `greeters`, which must outlast its being open, the TLS handshake is worked out on their threads.
@@ -74,6 +76,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void flush(bool waited);
   size_t write_some();
 
+  boost::asio::io_context& context_;
   Socket socket_;
   TlsSession tls_;
   ThreadPool* greeters_ = nullptr;  // Until the handshake is done.

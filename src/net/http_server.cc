@@ -78,7 +78,7 @@ class ListeningServer final : public Server {
   io::EventLoop& loop_;
   const std::shared_ptr<ServerState> state_;
   std::optional<io::TlsContext> tls_;
-  io::Listener listener_{loop_.executor()};
+  io::Listener listener_{loop_.context()};
   bool check_due_ = false;
 };
 

@@ -51,7 +51,7 @@ class SessionResponder final : public Responder {
 }  // namespace
 
 Session::Session(io::EventLoop& loop, io::TlsSession tls, std::shared_ptr<ServerState> server)
-    : Channel(loop.executor(), std::move(tls)), loop_(loop), server_(std::move(server)) {
+    : Channel(loop.context(), std::move(tls)), loop_(loop), server_(std::move(server)) {
   join("");
   await_request();
 }

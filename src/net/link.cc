@@ -21,9 +21,9 @@ bool fill(std::string& to, size_t size, std::string_view& from) {
 
 }  // namespace
 
-Link::Link(const boost::asio::any_io_executor& loop, TlsSession tls, std::string address, Owner& owner,
+Link::Link(boost::asio::io_context& context, TlsSession tls, std::string address, Owner& owner,
            Traffic& traffic)
-    : Channel(loop, std::move(tls)),
+    : Channel(context, std::move(tls)),
       address_(std::move(address)),
       owner_(owner),
       traffic_(traffic),

@@ -35,8 +35,7 @@ class Link : public Channel {
   };
 
   // `address` is empty for a link that was accepted.
-  Link(const boost::asio::any_io_executor& loop, TlsSession tls, std::string address, Owner& owner,
-       Traffic& traffic);
+  Link(boost::asio::io_context& context, TlsSession tls, std::string address, Owner& owner, Traffic& traffic);
 
   void send_frame(const Frame& frame);
 

@@ -12,7 +12,7 @@ class Listener {
  public:
   using Handler = std::function<void(Channel::Socket)>;
 
-  explicit Listener(const boost::asio::any_io_executor& loop) : acceptor_(loop), pause_(loop) {}
+  explicit Listener(boost::asio::io_context& context) : acceptor_(context), pause_(context) {}
 
   Status listen(const std::string& address, Handler handler);
 

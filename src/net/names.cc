@@ -31,29 +31,17 @@ Names::Addresses Names::ask_system(const std::string& host) {
   return error ? Addresses(Error{Code::kUnavailable, error.message()}) : addresses;
 }
 
-Names& Names::of(const asio::any_io_executor& loop) {
-  return asio::use_service<Names>(
-      static_cast<asio::io_context&>(asio::query(loop, asio::execution::context)));
-}
-
-void Names::find(const std::string& host, Nanos max_age, const asio::any_io_executor& loop, Found found) {
-  const Found tell = [loop, found = std::move(found)](const Addresses& addresses) {
-    asio::post(loop, std::bind_front(found, addresses));
-  };
-  std::unique_lock lock(mutex_);
+void Names::find(const std::string& host, Nanos max_age, std::function<void(const Addresses&)> found) {
   ask(host);
   Name& name = names_[host];
-  if (!name.known.empty() && monotonic_now() - name.found_at < max_age) {
-    const Addresses known = name.known;
-    lock.unlock();
-    return tell(known);
-  }
-  name.waiting.push_back(tell);
+  if (!name.known.empty() && monotonic_now() - name.found_at < max_age)
+    return asio::post(get_io_context(), std::bind_front(std::move(found), Addresses(name.known)));
+  name.waiting.push_back(std::move(found));
   if (name.waiting.size() <= kMostWaiting) return;
-  const Found oldest = std::move(name.waiting.front());
+  asio::post(get_io_context(),
+             std::bind_front(std::move(name.waiting.front()),
+                             Addresses(fail(Code::kUnavailable, "its name is not answered"))));
   name.waiting.erase(name.waiting.begin());
-  lock.unlock();
-  oldest(fail(Code::kUnavailable, "its name is not answered"));
 }
 
 void Names::ask(const std::string& host) {
@@ -66,13 +54,10 @@ void Names::ask(const std::string& host) {
 }
 
 void Names::take(const std::string& host, const Addresses& answer) {
-  std::unique_lock lock(mutex_);
   Name& name = names_[host];
   name.asking = false;
   if (answer) std::tie(name.known, name.found_at) = std::pair(*answer, monotonic_now());
-  const std::vector<Found> waiting = std::exchange(name.waiting, {});
-  lock.unlock();
-  for (const Found& tell : waiting) tell(answer);
+  for (const auto& found : std::exchange(name.waiting, {})) found(answer);
 }
 
 void Names::shutdown() {

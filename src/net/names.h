@@ -1,12 +1,10 @@
 #pragma once
 
-#include <boost/asio/any_io_executor.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/address.hpp>
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <vector>
 
 #include "base/result.h"
@@ -14,7 +12,7 @@
 
 namespace cw::io {
 
-// Finds the addresses of host names for the event loops of one context.
+// Finds the addresses of host names for one event loop: `boost::asio::use_service<Names>(context)`.
 //
 // Each name has at most one look-up under way, on a thread of its own, so one that hangs holds up no other.
 class Names final : public boost::asio::io_context::service {
@@ -26,16 +24,9 @@ class Names final : public boost::asio::io_context::service {
 
   explicit Names(boost::asio::io_context& context, LookUp look_up = ask_system);
 
-  static Names& of(const boost::asio::any_io_executor& loop);
-
   // It always begins a look-up, and waits for that unless the last answer is at most `max_age` old. `found`
-  // runs later, on `loop` or else the context. Only the latest kMostWaiting callers wait for one name; the
-  // rest fail.
-  using Found = std::function<void(const Addresses&)>;
-  void find(const std::string& host, Nanos max_age, const boost::asio::any_io_executor& loop, Found found);
-  void find(const std::string& host, Nanos max_age, Found found) {
-    find(host, max_age, get_io_context().get_executor(), std::move(found));
-  }
+  // runs later, on the loop. Only the latest kMostWaiting callers wait for one name; the rest fail.
+  void find(const std::string& host, Nanos max_age, std::function<void(const Addresses&)> found);
 
   static constexpr size_t kMostWaiting = 64;
 
@@ -43,7 +34,7 @@ class Names final : public boost::asio::io_context::service {
   struct Name {
     std::vector<boost::asio::ip::address> known;
     Nanos found_at = 0;
-    std::vector<Found> waiting;  // Each posts to its loop.
+    std::vector<std::function<void(const Addresses&)>> waiting;
     bool asking = false;
   };
   struct Mailbox;
@@ -55,7 +46,6 @@ class Names final : public boost::asio::io_context::service {
 
   const LookUp look_up_;
   const std::shared_ptr<Mailbox> mailbox_;
-  std::mutex mutex_;
   std::map<std::string, Name> names_;
 };
 

@@ -141,7 +141,7 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
 
  private:
   Link& add_link(TlsSession session, const std::string& address) {
-    auto link = std::make_shared<Link>(loop_.executor(), std::move(session), address,
+    auto link = std::make_shared<Link>(loop_.context(), std::move(session), address,
                                        static_cast<Link::Owner&>(*this), traffic_);
     links_.emplace(link.get(), link);
     traffic_.connections = links_.size();
@@ -269,8 +269,8 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
   TlsContext tls_;
   pb::Identity identity_;
   Gate* gate_ = nullptr;
-  Listener listener_{loop_.executor()};
-  PendingCalls calls_{loop_.executor()};
+  Listener listener_{loop_.context()};
+  PendingCalls calls_{loop_.context()};
   std::array<Handler, 256> handlers_;
   std::unordered_map<Link*, std::shared_ptr<Link>> links_;
   std::unordered_map<std::string, Link*> callees_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <map>
 #include <set>
@@ -14,7 +15,7 @@ namespace cw::io {
 // costs no system call here.
 class PendingCalls {
  public:
-  explicit PendingCalls(const boost::asio::any_io_executor& loop) : timer_(loop) {}
+  explicit PendingCalls(boost::asio::io_context& context) : timer_(context) {}
 
   // Returns the call's number on the link. The link must live until fail_all().
   uint32_t add(Link& link, Nanos timeout, Runtime::Reply reply);

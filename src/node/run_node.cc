@@ -10,7 +10,6 @@
 #include "gateway/sign_in/fetcher.h"
 #include "net/http_server.h"
 #include "net/names.h"
-#include "net/shared_thread.h"
 #include "net/thread_pool.h"
 #include "node/monitor.h"
 #include "node/roles/gateway_node.h"
@@ -54,8 +53,8 @@ struct Ending {
 
 class RunningNode {
  public:
-  RunningNode(const RunOptions& options, io::SharedThread* shared)
-      : options_(options), node_(options.node), data_(options.data), loop_(shared) {}
+  explicit RunningNode(const RunOptions& options)
+      : options_(options), node_(options.node), data_(options.data) {}
 
   ~RunningNode() {
     if (runtime_) runtime_->finish_offloaded();
@@ -214,9 +213,7 @@ bool has_only_ipv6(const NodeSettings& node) {
   return found && std::ranges::none_of(*found, &boost::asio::ip::address::is_v4);
 }
 
-Status run_node(
-    const RunOptions& options, Ending& ending, io::SharedThread* shared = nullptr,
-    const std::function<void()>& on_start = [] {}) {
+Status run_node(const RunOptions& options, Ending& ending, const std::function<void()>& on_start = [] {}) {
   std::error_code ignored;
   if (exists(options.data.unfinished(), ignored) ||
       !exists(options.data.identity(options.node.name), ignored)) {
@@ -231,7 +228,7 @@ Status run_node(
   raise_descriptor_limit();
   RunOptions bound = options;
   if (options.node.listen == "0.0.0.0" && has_only_ipv6(options.node)) bound.node.listen = "::";
-  return RunningNode(bound, shared).run(ending, on_start);
+  return RunningNode(bound).run(ending, on_start);
 }
 
 }  // namespace
@@ -252,18 +249,17 @@ io::NetRuntime::Options link_options(const NodeSettings& node, const DataFolder&
   return options;
 }
 
-// Each has a thread too, on which it starts and stops, and takes its long pulls.
+// Each has a thread, so that a long pull of one tap holds up no other's.
 Status run_nodes(std::span<const RunOptions> nodes) {
   Ending ending;
   if (nodes.size() == 1) return run_node(nodes.front(), ending);
   if (!std::ranges::all_of(nodes, &NodeSettings::is_tap, &RunOptions::node))
     return fail(Code::kInvalid, "only taggers, witnesses and exits can share a process");
-  io::SharedThread shared;
   std::mutex mutex;
   std::map<std::string, Error> failures;
   const auto keep_trying = [&](const RunOptions& options) {
     while (!ending.stop.stop_requested()) {
-      const Status ran = run_node(options, ending, &shared, [&] {
+      const Status ran = run_node(options, ending, [&] {
         const std::lock_guard lock(mutex);
         failures.erase(options.node.name);
       });

@@ -29,7 +29,7 @@ TEST(Channel, KeepsWhatAFullSocketTookNoneOf) {
   size_t filled = 0;
   for (boost::system::error_code full; !full;) filled += writer.write_some(asio::buffer("x", 1), full);
 
-  const auto sender = std::make_shared<Sender>(context.get_executor(), nullptr);
+  const auto sender = std::make_shared<Sender>(context, nullptr);
   sender->adopt(std::move(writer));
   sender->send("first ");
   context.run_one();
