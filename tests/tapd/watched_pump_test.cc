@@ -239,6 +239,27 @@ TEST_F(WatchedPumpTest, ItsSocketTakesNothingForSuchAChain) {
   EXPECT_THAT(logged, testing::ElementsAre(0, 0));
 }
 
+TEST_F(WatchedPumpTest, PullsReadItsSocketsFromItsFirstInlineChainOn) {
+  start();
+  pull_until_complete();
+  pb::Chain forwarded = chain;
+  forwarded.set_id(2);
+  forwarded.set_vni(kVni + 1);
+  forwarded.mutable_functions(0)->set_address("function");
+  forwarded.mutable_functions(0)->mutable_witness()->clear_points();
+  forwarded.mutable_functions(0)->mutable_witness()->clear_return_points();
+  pump->set_endpoint("function", own->local());
+  ASSERT_TRUE(pump->set_chain(forwarded));
+  io::UdpSender sender(*own);
+  sender.add(*io::Endpoint::resolve("127.0.0.1:5003"), kernel::in_vxlan(kernel::numbered_frame(1), kVni + 1));
+  sender.flush();
+  for (const Nanos limit = io::monotonic_now() + 20 * kSecond; pump->tap_stats().packets == 0;) {
+    ASSERT_LT(io::monotonic_now(), limit);
+    ASSERT_TRUE(pump->pull({.sequence = sequence++}));
+  }
+  EXPECT_EQ(pump->stats().sent, 1);
+}
+
 TEST_F(WatchedPumpTest, APlainPointAnywhereOnTheChainLeavesChatterOut) {
   chain.mutable_exit()->add_points("eth0:rx");
   start();
