@@ -2,29 +2,18 @@
 
 The worst kinds come first. Each entry says how its bug shows, and its cause if that is known.
 
-## Confirmed data is lost
-
-- [N1391](bugs/N1391-local-flood-on-old-kernels.md): Before Linux 6.5, a local flood that outranks `ksoftirqd` and begins during a spell can lose packets to the hold.
-
 ## Tenants' packets are harmed
 
-- [N2180](bugs/N2180-short-merged-frame-is-lost.md): If neither its sender's SYN nor the link that it came by shows the sender's MTU, an inline tagger leaves a merged TCP frame of 1,451 to 1,500 bytes uncut, so that a later link loses it.
-- [N2323](bugs/N2323-release-overflows-short-shaper.md): The end of a hold can overflow a short queue or a policer that the tagger cannot see, as on another host, so packets are lost and the function is accused.
 - [U23](bugs/U23-busy-kernel-tagger-adds-6.md): A busy kernel tagger adds 6.7 to 8.6 ms at p99 against a max_delay of 3, and a shared train holds other tenants' packets, even with carries = "none".
 
 ## Tampering reads clean, or gets no finding
 
-- [N4150](bugs/N4150-count-misses-some-drops.md): While a chain is only counted, some single deeds get no finding.
-
-## Security
-
-- [K83](bugs/K83-held-frames-seen-twice.md): For a moment after a hook is added on another interface, newly held frames can still skip it.
-- [N4605](bugs/N4605-name-alone-may-still-leak.md): A point that is only a name can still take a stranger's interface.
+- [N5100](bugs/N5100-count-forgets-what-a-function-blocked.md): For 33 s after a chain was counted, an injection inside a function that may drop gets no finding.
+- [N5407](bugs/N5407-count-sees-no-envelopes.md): While a chain is only counted, a link's change to a packet's envelope gets no finding.
 
 ## Other wrong answers
 
-- [N4606](bugs/N4606-port-changes-before-it-is-seen.md): A port whose name or address changes before the tap has seen it reads absent while it lives.
-- [N5200](bugs/N5200-one-machine-has-every-clock.md): If one machine has all of a chain's taps and its verifier, what it misses in a standstill can read `drop`.
+- [N5305](bugs/N5305-copies-lose-their-label-at-a-move.md): A migration's copies in the second before a verifier's move are a critical `inject`.
 
 ## Crashes and hangs
 
@@ -70,7 +59,11 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 - [N4300](bugs/N4300-deed-beside-overflow-only-doubted.md): In a few simulated seeds in 100,000, a deed beside a tap's overflow is only doubted, where the audit wants a finding.
 - [N4661](bugs/N4661-replay-forgets-the-paths-model.md): After a handoff up to 6 blocks in 100,000 are only intact that would have been clean, so `bench failover` exits 1.
 - [N4664](bugs/N4664-joiner-excuses-its-link.md): From an instance's listing until its tap is found up, a drop on the link to its stage is only doubted, though the packet was bound for another instance.
-- [N4692](bugs/N4692-a-ports-lost-race-blinds-the-chain.md): A frame that reaches a new port before its tap does makes about a second of the whole chain `tap_blind`.
+- [N5202](bugs/N5202-two-seeds-read-unknown.md): Two simulated seeds read a few blocks as of unknown contents, for no cause that the checker knows.
+- [N5303](bugs/N5303-a-missed-frame-doubts-the-whole-side.md): A frame that a new port passes before its program is attached puts all of the chain's blocks of that time in doubt.
+- [N5304](bugs/N5304-taps-stall-at-a-port-change.md): On a heavily loaded machine, the taps of a server whose ports change sometimes fall silent for seconds.
+- [N5306](bugs/N5306-reloaded-tap-doubts-a-reused-name.md): Just after a reload, a tap may doubt an interface whose name another port has had.
+- [N5401](bugs/N5401-stranger-abroad-blinds-a-port.md): An interface in another namespace that showed a stopped guest's address keeps that guest's port blind after it has gone.
 - [U7](bugs/U7-move-trimmed-checkpoint-excuses-injections.md): A function that may hold very many packets can inject with only a doubt for 30 s, after a move or a new key.
 - [U11](bugs/U11-capture-files-fewer-deeds-among.md): In capture files, fewer deeds among a NAT's lookalikes are found than at 207f277: 109, from 138.
 - [U34](bugs/U34-lone-chain-never-clean-beside.md): A lone chain is never clean beside Cilium, nftables ingress, RPS, generic XDP or a switch in user space, or under about 25 packets/s.
@@ -87,7 +80,6 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 - [N1760](bugs/N1760-cutting-shaper-hides-aimed-drops.md): Aimed drops pass for congestion, up to what the queue lost of other traffic, and are then not pushed by default.
 - [N1811](bugs/N1811-injection-leaves-its-block-under-overload.md): Under overload, an injection can leave its block.
 - [N3461](bugs/N3461-key-then-path-uncounts-injections.md): After one lost packet, a new key and then a new path, injections on any hop are shown as sequels with `packets: 0`.
-- [N4691](bugs/N4691-status-stuck-at-a-planned-move.md): `status` says `stuck` for a moment whenever a chain moves, though no verdict is late.
 - [U16](bugs/U16-about-30-s-after-upgrade.md): For about 30 s after an upgrade, a lost core or a move under tampering, real deeds are shown as sequels with packets: 0 and not counted.
 - [U42](bugs/U42-upgrade-raises-up-five-coverage.md): An upgrade raises up to five coverage_lost incidents a chain, and two restarts of 2 s within 30 s make a warning.
 - [U44](bugs/U44-tagger-tcx-program-stays-good.md): A tagger's tcx program stays for good on an interface that moves to another namespace.
@@ -104,7 +96,7 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 - [N1804](bugs/N1804-first-block-names-no-connection.md): in the full fleet run, the checker could not match some blocks to packets.
 - [N1805](bugs/N1805-the-last-promise-check.md): five of the last eight live checks had violations.
 - [N1952](bugs/N1952-live-check-and-keepalives.md): two counts in streams of keepalives do not fit the live check.
-- [N4001](bugs/N4001-ovn-pilot-is-never-clean.md): `make pilot` fails its OVN scenario, whose blocks are intact and never clean.
+- [N5000](bugs/N5000-heavy-cgroup-test-fails-under-load.md): `N1391_OnlyAHeavyCgroupStopsTheHolds` often fails at `rx` on a loaded emulator.
 - [N5201](bugs/N5201-checker-lacks-the-lone-clock.md): About one simulated seed in 1,000 fails with `finding_missing`, since the checker does not know N3381's limit.
 - [U18](bugs/U18-two-starved-live-runs-each.md): Two starved live runs each had one wrong verdict about a drop that was never traced.
 - [U46](bugs/U46-checkers-keep-excuses-wider-than.md): The checkers keep excuses that are wider than their proofs or the promises.
