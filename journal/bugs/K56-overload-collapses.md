@@ -15,3 +15,5 @@ Class: LATE
 the lab's own jitter left 4% [with no overload at all](../shedding.md#the-second-attempt), so such a test would fail whether or not the bug stood.
 
 **Cost.** None.
+
+**Since then,** [the server leaves its verifier time](../overloaded-server.md), and covers 10 to 37% of twice its load. A lone chain of that size still gets nearly nothing, as `Shedding.Open_K56_*` shows.

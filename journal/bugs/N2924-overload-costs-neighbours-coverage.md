@@ -16,3 +16,5 @@ The start of a flood can still make others late (K85).
 A typical server covered 26,960 to 27,499 packets/s a core, against 24,594 to 28,518. N3080's fix came after these runs. The entry stays open while its test still fails.
 
 At a060656f two runs on such a machine kept 97.7 and 99.87%, so the target is still missed at times. The third was in the round of [N3302](N3302-one-round-of-benchmarks-was-wrong.md).
+
+[N4000's fix](../overloaded-server.md#in-turns) has later runs, on a harder bench. Some kept only 68 to 98%, so this stays open.

@@ -16,3 +16,6 @@ We paused the exit once its unworked packets took an eighth of the share. The ch
 A pause from inside the answer also loses that answer's progress, and stalls the chain.
 
 **Test.** `BusyChain.Open_N4151_*`, which is expected to fail.
+
+**Traced,** by a developer (a model), with 512 MiB and before counts went by names. The backlog that is read ahead holds up to 84 MB. The core then holds 71 to 95 MB for the half second after the gap, which is not sifted, and 13 to 16 MB afterwards.
+So a limit on reading cannot be enough for a share of 32 MB. The core must also keep that half second in less room. Nothing was changed.

@@ -80,10 +80,15 @@ struct PathLimits {
   bool operator==(const PathLimits&) const = default;
 };
 
-// Has a tap in the kernel only count the chain's packets for the next seconds, or watch them again.
+// Has a tap in the kernel only count a chain's packets, since another tap has no time for them. It replaces
+// the chain's last order.
 struct ShedOrder {
+  static constexpr Nanos kLongest = 2 * kSecond;        // So a verifier that dies leaves no chain unwatched.
+  static constexpr Nanos kNotice = 200 * kMillisecond;  // For an order to reach all of a chain's taps.
+
   ChainId chain = 0;
-  bool shed = false;
+  Nanos until = kLongAgo;  // On the tap's clock.
+  uint32_t rate = 0;       // Packets a second at that other tap. One that has far fewer goes on watching.
 
   bool operator==(const ShedOrder&) const = default;
 };
@@ -116,6 +121,9 @@ struct Pull {
   std::optional<Placing> placing;
   std::vector<ShedOrder> orders;
   std::vector<PathLimits> limits;
+
+  // How long packets wait for the verifier's threads, in whole milliseconds. 0 if it runs on another machine.
+  Nanos wait = 0;
 
   bool operator==(const Pull&) const = default;
 };

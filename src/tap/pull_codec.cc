@@ -293,13 +293,15 @@ std::string encode(const Pull& pull) {
   write_list(out, pull.reports, [&](const TimingReport& report) { write_report(out, report); });
   write_list(out, pull.orders, [&](ShedOrder order) {
     out.varint(order.chain);
-    out.fixed(order.shed ? 1 : 0, 1);
+    out.zigzag(order.until);
+    out.varint(order.rate);
   });
   write_list(out, pull.limits, [&](const PathLimits& limits) {
     for (const uint32_t each :
          {limits.chain, limits.harm.hold_us, limits.harm.max_delay_us, limits.longest_datagram})
       out.varint(each);
   });
+  out.varint(pull.wait / kMillisecond);
   write_placing(out, pull.placing);
   ChainId last = 0;
   if (kind == kSomeNews)
@@ -330,12 +332,14 @@ Result<Pull> decode_pull(std::string_view bytes) {
   pull.release = read_list(in, room, [&] { return read_position<Release>(in); });
   pull.questions = read_list(in, room, [&] { return read_question(in); });
   pull.reports = read_list(in, room, [&] { return read_report(in); });
-  pull.orders =
-      read_list(in, room, [&] { return ShedOrder{static_cast<ChainId>(in.varint()), in.fixed(1) != 0}; });
+  pull.orders = read_list(in, room, [&] {
+    return ShedOrder{static_cast<ChainId>(in.varint()), in.zigzag(), static_cast<uint32_t>(in.varint())};
+  });
   pull.limits = read_list(in, room, [&] {
     const auto number = [&] { return static_cast<uint32_t>(in.varint()); };
     return PathLimits{number(), {number(), number()}, number()};
   });
+  pull.wait = static_cast<uint32_t>(in.varint()) * kMillisecond;
   pull.placing = read_placing(in);
   ChainId last = 0;
   if (kind == kSomeNews) pull.only = read_list(in, room, [&] { return last += in.varint(); });

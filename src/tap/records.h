@@ -209,18 +209,18 @@ struct Detail {
 // A time in which a tap itself lost, missed or held packets. `packets` is a proven upper bound.
 struct Lapse {
   enum class Kind : uint8_t {
-    kOverflow,    // `packets` reached the socket of `side` in this time, and were never received.
-    kSendFailed,  // `packets` logged on `side` in this time could not be sent on.
-    kStall,       // Packets that were logged or waiting in this time were sent on as late as `to`.
-    kUnlogged,    // `packets` passed `side` in this time, and are in no run.
-    kDoubt,       // Others may have done so, and the tap does not know whose. It excuses `packets`.
-    kCongested,   // The declared queues behind `side` dropped `packets` frames, of anyone's. It excuses
-                  // nothing.
-    kUnwatched,   // Any number may have done so, whatever `packets` says.
-    kRemoved,     // The same, because the chain has been removed.
-    kOverloaded,  // The tap has no time for the chain, so its other taps need spend none. It excuses nothing.
-    kUnchecked,   // A witness cannot judge what left its function, so `packets` that entered may seem lost.
-    kElsewhere,   // A frame was sent to another than its next stage, or to many. It excuses nothing.
+    kOverflow,      // `packets` reached the socket of `side` in this time, and were never received.
+    kSendFailed,    // `packets` logged on `side` in this time could not be sent on.
+    kStall,         // Packets that were logged or waiting in this time were sent on as late as `to`.
+    kUnlogged,      // `packets` passed `side` in this time, and are in no run.
+    kDoubt,         // Others may have done so, and the tap does not know whose. It excuses `packets`.
+    kCongested,     // The declared queues behind `side` dropped `packets` frames, of anyone's. It excuses
+                    // nothing.
+    kUnwatched,     // Any number may have done so, whatever `packets` says.
+    kRemoved,       // The same, because the chain has been removed.
+    kOverloaded,    // The tap has no time for the chain's `packets` a second. It excuses nothing.
+    kUnchecked,     // A witness cannot judge what left its function, so `packets` that entered may seem lost.
+    kElsewhere,     // A frame was sent to another than its next stage, or to many. It excuses nothing.
     kMisaddressed,  // A tagger left out `packets` that were for nobody (tap/receivers.h). It excuses nothing.
   };
 

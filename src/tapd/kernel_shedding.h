@@ -15,30 +15,36 @@ class ShedBoard {
  public:
   static constexpr Nanos kLasts = 2 * tap::Shedder::kLookEvery;
 
+  using Rates = std::map<ChainId, double>;  // Packets a second, at the tap that posted each.
+
   static ShedBoard& of_this_process();
 
-  void post(const std::set<ChainId>& chains, Nanos now);
-  std::set<ChainId> read(Nanos now);
+  void post(const Rates& chains, Nanos now);
+  Rates read(Nanos now);
   uint64_t additions() const { return additions_; }
 
  private:
+  struct Post {
+    double rate;
+    Nanos until;
+  };
+
   std::mutex mutex_;
-  std::map<ChainId, Nanos> until_;
+  std::map<ChainId, Post> posts_;
   std::atomic<uint64_t> additions_ = 0;
 };
 
-// Has a tap's kernel programs only count the packets of the chains that it has no time for, or that their
-// verifiers or its process's other taps have none for. They pass untouched, and become lapses like those that
-// a full ring misses.
+// Has a tap's kernel programs only count the packets of the chains that it has no time for. They pass
+// untouched, and become lapses like those that a full ring misses.
+//
+// It also sheds what other taps have no time for, but only if it has that flood too. So junk from a link
+// blinds no tap before that link.
 class KernelShedding {
  public:
-  // A verifier renews its orders, so one that dies leaves no chain unwatched.
-  static constexpr Nanos kOrderLasts = 2 * kSecond;
-
   void set_chain(const pb::Chain& settings) { chains_[settings.id()].tenant = settings.tenant(); }
   void remove_chain(ChainId id) { chains_.erase(id); }
 
-  void obey(std::span<const tap::ShedOrder> orders, kernel::Watcher& watcher, Nanos now);
+  void hear(const tap::Pull& pull, kernel::Watcher& watcher, Nanos now);
 
   // Call it after each drain, with what that returned. For each chain that it sheds by itself, `sink` gets a
   // kOverloaded lapse.
@@ -47,13 +53,17 @@ class KernelShedding {
  private:
   struct Chain {
     std::string tenant;
-    Nanos ordered_until = kLongAgo;
+    tap::ShedOrder order;
+    Nanos had_flood_at = kLongAgo;
+    bool was_posted = false;
+    bool follows = false;  // Another tap's shedding.
   };
 
+  void apply(ChainId id, const ShedBoard::Rates& posted, kernel::Watcher& watcher, Nanos now);
+
   std::map<ChainId, Chain> chains_;
-  // A tap outranks its server's verifier, so it has had that one's time too. A flood fills its ring in a
-  // fifth of a second.
-  tap::Shedder shedder_{0.5, 3};
+  // A cut leaves a quarter of the time to the server's verifier. A flood fills a ring in a fifth of a second.
+  tap::Shedder shedder_{0.75, 3};
   ShedBoard& board_ = ShedBoard::of_this_process();
   uint64_t additions_ = 0;  // The board's, when it was last obeyed.
   // Since the shedder last looked. Whatever waits then has waited for the tap's nap, and that is no lag.

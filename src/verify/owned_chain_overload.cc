@@ -16,7 +16,8 @@ constexpr Nanos kRelapseWithin = 30 * kSecond;
 constexpr Nanos kShortestSpell = 4 * kSecond;
 constexpr Nanos kLongestSpell = 32 * kSecond;
 
-constexpr Nanos kTapRepeatsWithin = 800 * kMillisecond;  // That it is overloaded.
+constexpr Nanos kTapRepeatsWithin = 400 * kMillisecond;  // That it is overloaded.
+constexpr Nanos kLongestStagger = 2 * kMillisecond;
 
 }  // namespace
 
@@ -41,6 +42,12 @@ void OwnedChain::watch_memory(size_t backlog) {
   if ((backlog > kMostBacklog / (backed_up_ ? 2 : 1)) == backed_up_) return;
   backed_up_ = !backed_up_;
   feeds_.set_reading(reading_, !backed_up_);
+}
+
+// One that is still at work has got as far as it has.
+Nanos OwnedChain::wait(Nanos now) const {
+  const Nanos since = std::min({heavy_->working_since, heavy_->asked_at, now - heavy_->waited});
+  return now - std::max(since, std::min(worked_through_, now));
 }
 
 void OwnedChain::watch_backlog(Nanos now) {
@@ -82,11 +89,22 @@ void OwnedChain::tend_coarse() {
   rewind();
 }
 
+bool OwnedChain::has_overloaded_tap() const {
+  return host_.runtime.now() < tap_overloaded_at_ + tap::ShedOrder::kLongest &&
+         feeds_.through() < tap_overloaded_at_ + kTapRepeatsWithin;
+}
+
 // What only some points have logged costs many times the usual, so all of the chain's taps shed it together.
+//
+// They take it back from the exit up. A packet that one tap has logged and a later one has not would hold the
+// chain's verdicts up for as long as a hop may keep it.
 void OwnedChain::relay_shedding() {
-  const bool was_shed = std::exchange(shed_, tap_overloaded_at_ + kTapRepeatsWithin > host_.runtime.now());
-  for (size_t point = 0; (was_shed || shed_) && point < feeds_.size(); ++point)
-    feeds_.link(point).order({settings_.id(), shed_});
+  if (!std::exchange(shed_, has_overloaded_tap()) && !shed_) return;
+  const Nanos until = host_.runtime.now() + (shed_ ? tap::ShedOrder::kLongest : tap::ShedOrder::kNotice);
+  const Nanos stagger = std::min(2 * feeds_.clock_error(), kLongestStagger);
+  for (size_t point = 0; point < feeds_.size(); ++point)
+    feeds_.link(point).order(
+        {settings_.id(), until - (feeds_.source(point).point + 1) / 2 * stagger, flood_rate_});
 }
 
 }  // namespace cw::verify

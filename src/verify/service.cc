@@ -103,11 +103,13 @@ void VerifierService::poll(const std::vector<ChainId>& only) {
   folds_.tick(runtime_.now());
   tend();
   for (const ChainId id : only) chains_.at(id)->hurry();
+  const Nanos wait = mean_wait();
   std::array<std::vector<std::shared_ptr<TapLink>>, kLastStagger + 1> by_depth;
   for (auto entry = links_.begin(); entry != links_.end();) {
     const Link& link = entry->second;
     if (link.link.use_count() > 1) {
       if (only.empty()) link.link->sweep();
+      link.link->set_wait(wait);
       if (link.link->wants_poll()) by_depth[std::min(link.depth, kLastStagger)].push_back(link.link);
       ++entry;
     } else {
@@ -121,6 +123,18 @@ void VerifierService::poll(const std::vector<ChainId>& only) {
       for (const std::shared_ptr<TapLink>& link : links) link->poll();
     });
   }
+}
+
+Nanos VerifierService::mean_wait() const {
+  double rates = 1;
+  double waits = 0;
+  for (const ChainId id : host_.heavy) {
+    const OwnedChain& chain = *chains_.at(id);
+    if (chain.is_shed()) continue;
+    rates += chain.rate();
+    waits += chain.rate() * static_cast<double>(chain.wait(runtime_.now()));
+  }
+  return static_cast<Nanos>(waits / rates);
 }
 
 void VerifierService::tend() {

@@ -58,6 +58,7 @@ class VerifierService {
   void work_after(const TapLink& link, bool swept);
   void work_woken(std::vector<ChainId> woken);
   void poll(const std::vector<ChainId>& only);
+  Nanos mean_wait() const;  // Of the heavy chains' packets, unless they are shed.
   void tend();
 
   Runtime& runtime_;

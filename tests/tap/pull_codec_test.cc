@@ -135,6 +135,11 @@ TEST(PullCodec, RoundTripsAPullOfSomeChainsAndRefusesThemOutOfOrder) {
   EXPECT_FALSE(decode_pull(encode(Pull{.only = {4, 3}})));
 }
 
+TEST(PullCodec, RoundTripsOrdersAndTheVerifiersWait) {
+  const Pull pull{.orders = {{3, 5 * kSecond + 1, 70'000}, {4, -kSecond}}, .wait = 300 * kMillisecond};
+  EXPECT_EQ(*decode_pull(encode(pull)), pull);
+}
+
 TEST(PullCodec, PassesOverFieldsThatALaterReleaseAdds) {
   Maker make(3);
   const Pull pull = make.pull();

@@ -141,7 +141,8 @@ TEST_F(WatchedPumpTest, AShedChainsPacketsAreCountedExactlyAndNotLogged) {
         send(port, kernel::numbered_frame(packets * 100 + number));
     }
     for (const Nanos sent = io::monotonic_now();;) {
-      const tap::PullAnswer answer = *pump->pull({.sequence = sequence++, .orders = {{1, shed}}});
+      const tap::PullAnswer answer =
+          *pump->pull({.sequence = sequence++, .orders = {{1, shed ? kForever : kLongAgo}}});
       for (const tap::Lapse& lapse : answer.lapses) counted[static_cast<size_t>(lapse.side)] += lapse.packets;
       if (answer.through >= sent) return;
     }
@@ -156,9 +157,17 @@ TEST_F(WatchedPumpTest, AShedChainsPacketsAreCountedExactlyAndNotLogged) {
 
 TEST_F(WatchedPumpTest, AnOrderToShedEndsByItself) {
   start();
-  pull({.orders = {{1, true}}});
-  std::this_thread::sleep_for(std::chrono::nanoseconds(KernelShedding::kOrderLasts));
+  pull({.orders = {{1, kForever}}});
+  std::this_thread::sleep_for(std::chrono::nanoseconds(tap::ShedOrder::kLongest));
   pull();
+  for (const uint16_t port : {kEnters, kLeaves}) send(port, kernel::numbered_frame(0));
+  pull_until_complete();
+  EXPECT_THAT(logged, testing::Each(1));
+}
+
+TEST_F(WatchedPumpTest, N5250_AnOrderBlindsNoTapThatLacksTheFlood) {
+  start();
+  pull({.orders = {{1, kForever, 100'000}}});
   for (const uint16_t port : {kEnters, kLeaves}) send(port, kernel::numbered_frame(0));
   pull_until_complete();
   EXPECT_THAT(logged, testing::Each(1));

@@ -25,32 +25,48 @@ class ShedOrders : public testing::Test {
   static constexpr size_t kIds = 2;
 
   ShedOrders() {
+    until.fill(kLongAgo);
     chain.world.network().filter = [this](const sim::Packet& message) {
-      for (size_t place = 0; place < shed.size(); ++place) {
+      for (size_t place = 0; place < until.size(); ++place) {
         if (message.to != sim_tap_address(place)) continue;
         const Result<tap::Pull> pull = tap::decode_pull(message.bytes);
-        for (const tap::ShedOrder& order : pull->orders) shed.at(place) = order.shed;
+        for (const tap::ShedOrder& order : pull->orders) until.at(place) = order.until;
         orders += pull->orders.size();
       }
       return Nanos{0};
     };
   }
 
+  // Each hop takes a millisecond.
   void flood(Nanos time) {
     for (; time > 0; time -= kMillisecond) {
       std::vector<PlayedChain::Datagram> packets(kPerMillisecond);
       std::ranges::generate(packets, [this] { return PlayedChain::packet(serial_++); });
-      for (size_t point = 0; point < 2 * PlayedChain::kExit; ++point) pass(point, packets);
+      for (size_t point = 0; point < 2 * PlayedChain::kExit; ++point) {
+        chain.world.after(static_cast<Nanos>(point) * kMillisecond, [=, this] { pass(point, packets); });
+        for (; drops_due > 0; --drops_due) packets.pop_back();
+      }
       chain.world.run_for(kMillisecond);
+      most_lag = std::max(most_lag, chain.lag());
     }
+  }
+
+  std::vector<bool> shed() {
+    std::vector<bool> all;
+    for (size_t place = 0; place < until.size(); ++place)
+      all.push_back(chain.tap(place).now() < until.at(place));
+    return all;
   }
 
   uint64_t chains_shed() const { return chain.verifier->program<SimVerifier>()->service.stats().chains_shed; }
 
   PlayedChain chain{1, {}, watch_in_kernel};
-  std::array<bool, PlayedChain::kExit + 1> shed{};  // By each tap's last order.
+  std::array<Nanos, PlayedChain::kExit + 1> until{};  // By each tap's last order.
   size_t orders = 0;
+  Nanos most_lag = 0;
   bool ids_is_overloaded = false;
+  size_t first_flooded = 0;  // Earlier taps have too few packets to follow an order.
+  int drops_due = 0;         // On the first link.
 
  private:
   // As a kernel program and its reader would.
@@ -61,7 +77,7 @@ class ShedOrders : public testing::Test {
     tap::Tap& tap = chain.tap(place).program<SimTap>()->tap();
     const bool is_overloaded = ids_is_overloaded && place == kIds;
     if (is_overloaded) tap.add_lapse({LapseKind::kOverloaded, tap::Side::kIn, now, now, 0, 1});
-    if (is_overloaded || shed.at(place)) {
+    if (is_overloaded || (place >= first_flooded && now < until.at(place))) {
       tap.add_lapse({LapseKind::kUnlogged, side, now, now, packets.size(), 1});
     } else {
       std::vector<tap::Arrival> arrivals;
@@ -91,16 +107,38 @@ TEST_F(ShedOrders, H907_AreNotGivenForTheVerifiersSake) {
 TEST_F(ShedOrders, GoToEveryTapWhileOneOfThemIsOverloaded) {
   ids_is_overloaded = true;
   flood(kSecond);
-  EXPECT_THAT(shed, Each(true));
+  EXPECT_THAT(shed(), Each(true));
   EXPECT_EQ(chains_shed(), 1);
   const size_t so_far = orders;
   flood(kSecond);
-  EXPECT_GE(orders, so_far + shed.size()) << "An order runs out unless it is renewed";
+  EXPECT_GE(orders, so_far + until.size()) << "An order runs out unless it is renewed";
 
   ids_is_overloaded = false;
   flood(1500 * kMillisecond);
-  EXPECT_THAT(shed, Each(false));
+  EXPECT_THAT(shed(), Each(false));
   EXPECT_THAT(chain.findings(), IsEmpty());
+}
+
+TEST_F(ShedOrders, N4000_LeaveTheChainCurrentWhenTheyEnd) {
+  ids_is_overloaded = true;
+  flood(5 * kSecond);
+  ids_is_overloaded = false;
+  most_lag = 0;
+  flood(5 * kSecond);
+  EXPECT_LT(most_lag, 2 * kSecond);
+  EXPECT_THAT(chain.findings(), IsEmpty());
+}
+
+TEST_F(ShedOrders, N5250_LeaveTheDropsBeforeTheFloodedTapsTold) {
+  flood(kSecond);
+  first_flooded = kIds;
+  ids_is_overloaded = true;
+  for (int drop = 0; drop < 4; ++drop) {
+    flood(500 * kMillisecond);
+    drops_due = 1;
+  }
+  flood(5 * kSecond);
+  EXPECT_THAT(chain.findings(), testing::ElementsAre(testing::Pair("drop tagger>firewall", 4)));
 }
 
 }  // namespace

@@ -1,0 +1,84 @@
+# A server with half the CPU that it needs
+
+Under `bench overload --rate 200000`, other tenants kept 59 to 74% of their timely coverage, where ee3e5331 had kept all ([N4000](bugs/N4000-counting-costs-neighbours-coverage.md)).
+The aim was 40% in all, 99% for the neighbours, and current 3 s after the flood. A developer (a model) made these runs on six cores of an EPYC VM whose other cores were full of compilers.
+
+## The bench
+
+Its share of a core had ranged from 0.28 to 0.87. The trial took the mean of four seconds, and in those the witnesses' rings may grow, which took up to 2 s of CPU.
+In one trial the taps' seconds were 0.56, 0.88, 0.86, 0.64, 0.26, 0.33, 0.35, 0.34 and 0.28. So the server often got enough for nearly the whole flood.
+The trial now takes the third cheapest of nine seconds. **That is harder than before,** so figures from the old bench do not compare. What spread is left follows the machine's other load.
+
+Builds at idle priority in other sessions still delayed the lab by 20 to 50 ms, since Linux shares a core between autogroups first. Every MAC then failed. The runs below had their own autogroup, at nice -18.
+
+## Where the time went
+
+At 100,000 packets a second the taps took 0.30 of a core and the verifier 0.12. Kernel programs run on the lab's cores, and the ledgers took 0.09 on others.
+We had guessed that tallies took the neighbours' time. Hardly a chain was counted, and that was wrong. Prints of each shedder's look and each chain's lag, and `perf`, showed these:
+
+1. **Nothing kept time for the verifier.** Its own shedder had gone. The taps took chains back until they alone filled the core, at about 150,000 a second, and every chain fell behind.
+2. **Rings overflowed before the first cut.** A witness's lasted 115 ms, and a cut took 270. Each of the flooder's 16 chains then had gaps, at up to 0.25 s of CPU each.
+3. **Taps cut on top of each other,** down to 13,000 packets a second, and each cut made more gaps.
+4. **Checkpoints took half of the verifier's time,** on its main thread. Each record of a shed chain needs one, and after a gap it has 256 KiB of filters to deflate.
+5. **A tenant's chains queued in order,** for side threads and for evidence. So those that were still watched waited for the backlog of those that were shed.
+6. **A chain that came back was stuck for 3.3 s.** Its tagger got the order first, so some packets were logged there and not below, and a hop may hold those for 3 s.
+7. **A growing ring stalled its taps** for up to 0.7 s. We guessed that its thread, at nice 19, lost the core while it held the memory lock. Mapping at the usual priority showed no gain, and was not kept. Linux may also run nothing else while it makes a bank.
+
+## Count or shed
+
+| Option | Outcome |
+|---|---|
+| Count the heaviest chains | Reasoned, not run. Counting saves only the verifier's 28%, and the taps alone need 1.3 times the share. |
+| Shed whenever the verifier is behind, as ee3e5331 did | Junk then hides drops ([H901](bugs/H901-junk-sheds-chain-and-hides-drops.md)). |
+| Work out the room from both processes' CPU clocks, or from idle time | Not built. Idle time says nothing beside a quota or busy guests, and a fixed split goes stale with each speed-up. |
+| **Shed only when a tap has no time, but then leave the verifier its part** | Built. A pull says how long packets wait for a verifier on the same machine. That slows the room's growth, and deepens a cut, only while the tap could not log everything anyway. |
+
+## Each step
+
+One run each, with a share of 0.46, and each on top of the last. A step was not run without those before it.
+
+| | Coverage | Neighbours | Recovery |
+|---|---|---|---|
+| Before, in runs of 14 and 20 s with the new share | 1 to 14% | 34 to 85% | 6 to 15 s |
+| The verifier's wait; one cut at a time; side threads by chain; no growth of rings while shedding | 20%, and 15% | 98.6%, and 83% | 5.3 s, and 7.2 |
+| Fewer checkpoints, made on side threads; orders that end at a set time; a trial that begins when the ring is a third full | **13%** | 100% | 4.9 s |
+| A cut within 35 ms once the ring is half full; evidence by chain | 35% | 99.9% | 5.0 s |
+| Taps keep following an order whose rate is stale | 29% | 100% | 5.0 s |
+| The order's end outlasts the order, until the ring is read that far | 37% | 100% | 2.6 s |
+
+The third row was worse since its cut still came 10 ms after the overflow. The gaps' cost then passed for overload, and five more cuts followed.
+A first rule cut only if the wait grew by 150 ms in a trial. In the model, a load 5% too high crept past it to 5 s. It now cuts unless the wait shrinks.
+
+## In turns
+
+`bench overload --rate 200000`, with its trial, in this order. The machine's load was 60 to 85. No run had a wrong verdict or a packet without one.
+
+| | Share | Coverage | Neighbours | Recovery | The lab's jitter |
+|---|---|---|---|---|---|
+| After | 0.45 | 37% | 100% | 2.6 s | 0.8 ms |
+| Before | 0.37 | 0.9% | 36% | 19 s | 1.0 |
+| After | 0.35 | 14% | 99.7% | 2.9 s | 0.8 |
+| Before | 0.52 | 4.8% | 49% | 14 s | 1.0 |
+| After | 0.48 | 18% | 98.3% | 3.1 s | 0.9 |
+| Before | 0.44 | 5.3% | 53% | 13 s | 1.0 |
+| After | 0.45 | 9.7% | **68%** | 4.6 s | 1.6 |
+| ee3e5331, with its own bench | 0.63 | 1.1% | 26% | 22 s | 3.2 |
+
+The last two rows lost their neighbours mostly to `timing_noise`, so they say little. The last three "after" rows had the ring's mapping that was not kept.
+A tap then followed another's cut by rates up to 66 ms old, and so perhaps too late. With fresh rates, one run of 14 s at a share of 0.46 had 26%, 100% and 2.6 s. **40% is missed.**
+
+At 1.3 times the load (`--rate 130000 --share 0.46`), two runs covered 40 and 35%, with 100 and 90% for the neighbours, and recovered in 5 s. In the second the taps just kept up for 7 s, and starved the verifier meanwhile.
+
+## Junk
+
+All of a chain's taps used to shed it together. So junk that overloaded the exit blinded the links before its own ([N5250](bugs/N5250-junk-blinds-taps-before-its-link.md)).
+An order now has the flooded tap's rate, and a tap with under a third of that goes on watching.
+
+## What is left
+
+- **Coverage.** A first cut leaves three quarters of what the taps got through, and chains are lumps: the next to come back may add half again. A failed try costs the flooder seconds. Shed chains still cost the verifier about 10 ms a second each.
+- **Taps that just keep up** shed nothing, and leave the verifier too little even for the neighbours. It counts a chain only after 20 s.
+- **A lone chain** at twice the load gets nearly no timely verdict. Each turn ends in 3 s of waiting, so turns cannot give 40%. Shedding by connection could, but a NAT would have to agree.
+- **Recovery** takes 5 s if a cut comes in the flood's last seconds, since the packets in flight at a cut wait their 3 s. A cut that began at the tagger would spare that.
+- **A neighbour's MAC** may be on a flooder's chain at the first cut. One run of 6 s lost 1.4 s of the neighbours' verdicts to `timing_noise`; we did not trace it.
+- **Stolen CPU.** `bench cluster --steal` came from this work. At 100,000 packets a second, before any change, a tenth left 73 and 94% covered, and a third 38%. With `--steal-together`, a tenth left 81 and 100%. The two lowest at a tenth were mostly `tap_overflow`.
