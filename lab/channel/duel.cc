@@ -150,7 +150,7 @@ class Duel {
       // The word that a MAC is confirmed may be on its way.
       const int haste =
           std::clamp<Nanos>((now - began_ - kWordTakes) / kHastenEvery * 2, 0, timing::Effort::kMostHaste);
-      if (haste != std::exchange(haste_, haste)) plan_ = effort_.plan(traffic_, scenario_.tick, haste);
+      if (haste != std::exchange(haste_, haste)) plan_ = effort_.plan(traffic_, scenario_.tick, haste, false);
       const int64_t opens = ends_->hold(plan_, arrival.packet.digest, now / kMicrosecond,
                                         last_ / kMicrosecond, figures_.manifest_bytes);
       leaves = std::max(leaves, opens * kMicrosecond);
