@@ -35,6 +35,7 @@ class PathModel {
   // Of exit time less leaving time: its usual value, and its standard deviation. Stalls are left out.
   std::optional<int64_t> usual_delay() const;
   std::optional<uint32_t> noise_us() const { return usual_.noise_us(); }
+  bool is_rough() const { return usual_.is_rough(); }
 
   static constexpr size_t kScales = 12;  // Widths of bell curve round each guess.
 

@@ -21,6 +21,9 @@ class UsualDelay {
   // Noise does not explain it.
   bool is_late(int64_t delay) const { return static_cast<float>(delay - usual_) > reach(); }
 
+  // It has much noise, or many of its packets are late.
+  bool is_rough() const;
+
  private:
   float reach() const;
   void wait_out(int64_t delay, int64_t pause);
@@ -29,6 +32,7 @@ class UsualDelay {
   int64_t usual_ = 0;
   float deviation_ = 200;  // The mean distance from `usual_`.
   uint32_t samples_ = 0;
+  float late_share_ = 0;
 
   // Of the latest packets in a row that were late, or early.
   int late_ = 0;

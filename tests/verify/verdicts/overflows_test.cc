@@ -130,7 +130,7 @@ TEST_F(Overflows, N2323_AQueueThatTakesShortSpellsLosesNothing) {
 
 TEST_F(Overflows, N2323_OneThatComesLaterIsFoundAsSoon) {
   send_for(10 * kSecond);
-  police(4);
+  police(1);  // By then its holds are so short that they would pass any other.
   EXPECT_GT(send_for(2 * kSecond), 0);
   EXPECT_EQ(send_for(10 * kSecond), 0);
   EXPECT_LE(lossy_spells, kSpellsOfProof);
