@@ -83,6 +83,7 @@ class WorkTurns {
       if (entry == waiting_.end()) continue;
       if (!entry->second.reading) chain->set_reading(true);
       waiting_.erase(entry);
+      chain->on_queued();  // It may have read a backlog while it waited.
       queue_.charge(tenant, work(*chain));
     }
     if (!queue_.empty()) turn_alarm_.ring_by(rest_until_);

@@ -79,6 +79,15 @@ TEST_F(Turns, OnlyChainsThatMustWaitAreToldSo) {
   EXPECT_GT(chains_.back().queued, 10);
 }
 
+TEST_F(Turns, AndAgainJustBeforeTheirWork) {
+  Chain dear{thread_, "acme", 20 * kMillisecond};
+  for (int i = 0; i < 2; ++i) turns_.offer(dear);
+  EXPECT_EQ(dear.queued, 1);
+  thread_.run_for(kSecond);
+  EXPECT_EQ(dear.queued, 2);
+  EXPECT_EQ(dear.spent, 40 * kMillisecond);
+}
+
 TEST_F(Turns, ATenantWithFiftyTimesTooMuchWorkDelaysANeighbourByOnePiece) {
   for (int i = 0; i < 40; ++i) add("flood", 100 * kMillisecond);
   const Chain& light = add("light", kMillisecond / 10);
