@@ -17,4 +17,7 @@ Two to four blocks still differed, but were intact in both. Those that we read i
 | Save only its usual delay and deviation | Not tried. It would make the difference rarer, and not end it. |
 | Let the benchmark pass with `marginal` verdicts | That mends nothing. |
 
+**Seen again** with 250,000 flows, in about a third of the recordings: 48 to 746 blocks of 4 million. Where we looked they were of one chain, once of 2,500 packets/s, and two kills of one recording nearly always had the same count.
+So it is a whole round, and not only slow chains need the model.
+
 **Test.** None.
