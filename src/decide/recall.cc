@@ -85,8 +85,12 @@ void Recall::forget(size_t count) {
 
 void Recall::expire(Nanos time) {
   if (items_.capacity() + unindexed_.capacity() == 0) return;
-  forget(std::ranges::lower_bound(items_, time, {}, &Item::time) - items_.begin());
-  pop(unindexed_, std::ranges::lower_bound(unindexed_, time, {}, &Item::time) - unindexed_.begin());
+  // A search by halves would miss the cache all along a list of which little is due.
+  const auto count_due = [&](const Queue<Item>& items) {
+    return std::ranges::find_if(items, [&](const Item& item) { return item.time >= time; }) - items.begin();
+  };
+  forget(count_due(items_));
+  pop(unindexed_, count_due(unindexed_));
 }
 
 void Recall::shed(size_t most) {

@@ -15,6 +15,7 @@ class Fifo {
   bool empty() const { return head_ == items_.size(); }
   size_t size() const { return items_.size() - head_; }
 
+  const T* data() const { return begin(); }
   T* begin() { return items_.data() + head_; }
   T* end() { return items_.data() + items_.size(); }
   const T* begin() const { return items_.data() + head_; }
@@ -26,7 +27,11 @@ class Fifo {
   T& back() { return items_.back(); }
   const T& back() const { return items_.back(); }
 
-  T& push(T item) { return items_.emplace_back(std::move(item)); }
+  T& push(T&& item) {
+    if (items_.capacity() == 0) items_.reserve(kFirstRoom);
+    return items_.emplace_back(std::move(item));
+  }
+  T& push(const T& item) { return push(T(item)); }
   void append(const T* first, const T* last) { items_.insert(items_.end(), first, last); }
 
   void pop(size_t count = 1) {
@@ -39,6 +44,8 @@ class Fifo {
   }
 
  private:
+  static constexpr size_t kFirstRoom = 4;  // A sweep brings a chain two or three runs at each point.
+
   std::vector<T> items_;
   size_t head_ = 0;
 };

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/prefetch_objects.h"
 #include "decide/core.h"
 #include "permit/recent_table.h"
 #include "verify/recover/point_log.h"
@@ -21,6 +22,7 @@ class Given {
   };
 
   void add(const Run& run) { runs_.push(run); }
+  void prefetch() const { prefetch_ends(runs_); }
   void forget_before(Nanos time);
   void forget_before(RunId id);
 

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "verify/recover/trace.h"
 
 namespace cw::recover {
@@ -26,6 +27,8 @@ class Repeats {
       if (slot.digest != 0) slots_[slot.digest & (wanted - 1)] = slot;
     }
   }
+
+  void prefetch_slot(uint64_t digest) const { prefetch(&slots_[digest & (slots_.size() - 1)]); }
 
   void note(Trace& trace, Nanos time) {
     const Slot now{static_cast<uint32_t>(trace.digest), static_cast<uint32_t>(time >> kTimeShift)};
