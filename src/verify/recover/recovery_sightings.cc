@@ -1,4 +1,5 @@
 // How a Recovery gives a run that it has recovered to the core: in brief, or as a sighting for each packet.
+#include <cassert>
 #include <ranges>
 
 #include "verify/recover/recovery.h"
@@ -43,6 +44,9 @@ void Recovery::give_run(Source& source, Rebuilder::Result result, decide::Core& 
   packets_.sightings.clear();
   std::vector<Slice>& slices = packets_.slices;
   if (!packets_.traces.empty()) slices = {Slice::of(std::exchange(packets_.traces, {}))};
+  // The core counts just the packets that the tap did.
+  assert(result == Rebuilder::Result::kLost || result == Rebuilder::Result::kUnchecked ||
+         count_of(slices) == run.summary.count);
   const bool sent_elsewhere = addressing_.has_sent_elsewhere(source.id, bounds.lo, bounds.hi);
   const bool briefs = !sent_elsewhere && can_be_brief(source, result);
   if (!briefs) packets_.traces = flatten(slices);
