@@ -33,6 +33,7 @@ Witness::Witness(Logs& logs, const Settings& settings, Nanos since, Knowledge& k
     until = (settings.allowed & permission) != 0 ? kForever : std::min(until, since + kLongestHold);
   if (!settings.may_drop) return;
   lister_.emplace(in_, [this](const Sighting& absent) {
+    cutter_.note_absent();
     if (needs_ties() || settings_.may_send) return;
     absent_.expire(absent.time);
     absent_.add(absent.digest, absent.time);
@@ -123,7 +124,9 @@ void Witness::leave(Bytes frame, const packet::Digested& packet, Nanos time, uin
     tick_off(packet.digest, time);
   }
   known_.has_passed = true;
-  if (lister_) lister_->log_due(time);
+  if (!lister_) return;
+  lister_->log_due(time);
+  cutter_.cut_if_due(in_, out_, time);
 }
 
 void Witness::leave_with_care(Bytes frame, const packet::Digested& packet, Nanos time, uint64_t flags) {

@@ -4,6 +4,7 @@
 #include "tap/flags_watch.h"
 #include "tap/logs.h"
 #include "tap/recent_extras.h"
+#include "tap/run_cutter.h"
 #include "tap/vlan_watch.h"
 #include "tap/witness_ties.h"
 
@@ -109,6 +110,7 @@ class Witness {
   Log& out_;
   Knowledge& known_;
   std::optional<AbsenceLister> lister_;  // If the function may drop.
+  RunCutter cutter_;
 
   // These only notice that something new has left a function without permissions. Unless it may drop, they
   // are the count and the sum of the digests that entered, less those that left.

@@ -63,6 +63,29 @@ class WitnessTest : public ::testing::Test {
   Nanos in_through = kLongAgo;
 };
 
+TEST_F(WitnessTest, EndsTwoRunsEarlyAfterAPacketThatWasKept) {
+  for (Nanos ms = 0; ms < 500; ms += 5) {
+    enter(1 + ms, ms);
+    if (ms != 30) leave(1 + ms, ms);
+  }
+  pull(500);
+  const Log& out = *logs.find(kOutKey);
+  std::vector<Nanos> began;
+  for (uint64_t run = 0; run < out.open_run(); ++run) began.push_back(out.first_time(run) / kMillisecond);
+  EXPECT_THAT(began, ElementsAre(0, 60, 120, 375));
+  EXPECT_THAT(absent, ElementsAre(31));
+}
+
+TEST_F(WitnessTest, LeavesRunsWholeThatFillUpSoon) {
+  for (Digest digest = 1; digest <= 40 * kMaxRunPackets; ++digest) {
+    enter(digest, digest / 50);
+    if (digest % 100 != 0) leave(digest, digest / 50);
+  }
+  const Log& out = *logs.find(kOutKey);
+  // The first kept packet finds it with nothing to go by.
+  EXPECT_THAT(out.open_run(), testing::Le(40));
+}
+
 class StrictWitnessTest : public WitnessTest {
  protected:
   StrictWitnessTest() : WitnessTest(false) {}
