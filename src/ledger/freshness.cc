@@ -79,6 +79,12 @@ void Reporter::release(ChainId chain) {
   std::erase(late_, chain);
 }
 
+Nanos Reporter::oldest_late() const {
+  Nanos oldest = kForever;
+  for (const ChainId chain : late_) oldest = std::min(oldest, held_.at(chain).known);
+  return oldest;
+}
+
 bool Reporter::could_renew(ChainId chain, Nanos age, Nanos now) const {
   const auto found = held_.find(chain);
   if (found == held_.end() || found->second.known > now - age) return false;

@@ -64,8 +64,9 @@ class Reporter {
 
   pb::FreshnessReport report(Nanos now);
 
-  // Whether the last report left a chain more than halfway to being behind.
-  bool has_late_chains() const { return !late_.empty(); }
+  // How far the last report left the oldest chain complete, if that was more than halfway to being behind.
+  // Otherwise kForever.
+  Nanos oldest_late() const;
 
   // Whether a report now would show this chain, or any, as current and newer than the last did, which left it
   // at least this old by now. So a chain that stands still, or stays behind, prompts none.

@@ -190,15 +190,11 @@ void Sink::plan_report(uint32_t id) {
   const Nanos now = runtime_.now();
   const Nanos allowed =
       group.reported_at + std::max(reporter.least_gap(), group.report_due ? 0 : kShortestReportGap);
-  if (now < allowed) {
-    const bool wanted = group.report_due || reporter.has_late_chains();
-    return group.report_alarm.ring_by(wanted ? allowed
-                                             : std::max(allowed, group.reported_at + kLongestReportGap));
-  }
   const Nanos routine = group.reported_at + kLongestReportGap;
+  const Nanos look = std::min(routine - kRenewAtAge, reporter.oldest_late()) + kRenewAtAge;
+  if (now < allowed) return group.report_alarm.ring_by(group.report_due ? allowed : std::max(allowed, look));
   if (now >= routine || group.report_due || reporter.could_renew_any(kRenewAtAge, now)) return report(id);
-  const Nanos look = reporter.has_late_chains() ? now + kShortestReportGap / 2 : kForever;
-  group.report_alarm.ring_by(std::min(routine, look));
+  group.report_alarm.ring_by(look > now ? look : std::min(routine, now + kShortestReportGap / 2));
 }
 
 void Sink::report(uint32_t id) {
