@@ -13,33 +13,48 @@ namespace cw::verify {
 // Decides when a verifier polls its taps, and for which chains. Each poll wakes every tap, and costs a
 // receipt for each active chain that it covers. So all chains are swept only a few times a second, and the
 // rounds in between are for those that have a verdict due.
+//
+// While its chains keep one beat and all is well, the verifier is calm. It then sweeps half as often, and its
+// rounds begin on multiples of the wall clock, so that a witness answers many verifiers in one wake-up. Which
+// of those are sweeps is left to chance, so that the ledgers get their writes evenly.
 class PollSchedule {
  public:
   static constexpr Nanos kSweepEvery =
       240 * kMillisecond;                                // At the longest. A tap's runs last a little more.
   static constexpr Nanos kLeastGap = 80 * kMillisecond;  // Between two rounds.
   static constexpr Nanos kSlack = 15 * kMillisecond;     // A due chain waits this long for company.
+  static constexpr Nanos kCalmSweepEvery = 2 * kSweepEvery;
+  static constexpr Nanos kCalmGap = kSweepEvery / 2;
 
   // Gets the chains to poll, or none for a sweep.
   using Round = std::function<void(const std::vector<ChainId>& only)>;
 
-  // It must last as long as its runtime.
-  PollSchedule(Runtime& runtime, Round round);
+  // It must last as long as its runtime. It asks `is_well` before each round.
+  PollSchedule(Runtime& runtime, Round round, std::function<bool()> is_well = [] { return false; });
 
   // The chain wants the first round after this time, and no later one until it asks again. kForever says that
   // it is idle.
   void set_due(ChainId chain, Nanos time);
 
+  // Some chain needs its sweeps, so the verifier is not calm for the next seconds.
+  void stay_alert();
+  bool is_calm() const { return is_calm_; }
+
  private:
+  Nanos next_calm_round() const;
+  bool is_sweep(size_t due) const;
   void arm();
   void run_round();
 
   Runtime& runtime_;
   Round round_;
+  std::function<bool()> is_well_;
   boost::unordered_flat_map<ChainId, Nanos> active_;  // With the time that each last gave.
   std::set<std::pair<Nanos, ChainId>> due_;
   Nanos round_at_ = kLongAgo;
   Nanos swept_at_ = kLongAgo;
+  Nanos alert_until_ = kLongAgo;
+  bool is_calm_ = false;
   Alarm alarm_;
 };
 

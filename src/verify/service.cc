@@ -28,7 +28,8 @@ void for_each_chain(const auto& chains, const auto& visit) {
 
 VerifierService::VerifierService(Runtime& runtime, VerdictSink& sink, SideThreads::Pool threads)
     : runtime_(runtime),
-      schedule_(runtime, std::bind_front(&VerifierService::poll, this)),
+      schedule_(runtime, std::bind_front(&VerifierService::poll, this),
+                [this] { return folds_.is_well(runtime_.now()); }),
       turns_(runtime),
       fold_alarm_(runtime, [this] { work_woken(folds_.take_woken()); }),
       side_threads_(runtime, std::move(threads)),
@@ -119,6 +120,7 @@ void VerifierService::poll(const std::vector<ChainId>& only) {
   }
   for (size_t depth = 0; depth < by_depth.size(); ++depth) {
     if (by_depth[depth].empty()) continue;
+    counters_.polls += by_depth[depth].size();
     runtime_.after(static_cast<Nanos>(depth) * kPollStagger, [links = std::move(by_depth[depth])] {
       for (const std::shared_ptr<TapLink>& link : links) link->poll();
     });

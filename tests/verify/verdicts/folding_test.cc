@@ -168,6 +168,31 @@ TEST_P(TamperedGuest, IsCaughtAndCostsItsNeighboursNothing) {
 INSTANTIATE_TEST_SUITE_P(Folding, TamperedGuest,
                          testing::Values(Attack::kDrop, Attack::kModify, Attack::kInject, Attack::kReroute));
 
+// The polls of ten seconds, for each of the 14 taps.
+double polls_a_second(Folded& server) {
+  const uint64_t before = server.rig.verifier_stats().polls;
+  server.rig.run_traffic(10 * kSecond);
+  return static_cast<double>(server.rig.verifier_stats().polls - before) / 10 / 14;
+}
+
+TEST(Folding, AServerOnTheBeatIsPolledSeldomAndIsNeverBehind) {
+  Folded server({.spare_rate = 3000});
+  EXPECT_LT(polls_a_second(server), 3.5);
+  for (int step = 0; step < 500; ++step) {
+    server.rig.run_traffic(20 * kMillisecond);
+    ASSERT_LT(server.rig.verifier_stats().max_lag, 1800 * kMillisecond);
+  }
+  server.end_after(0);
+  for (const size_t chain : {kHost, kGuest, kOtherGuest, kSpare})
+    EXPECT_THAT(server.blocks(chain), kAllDecided);
+}
+
+TEST(Folding, AServerWhoseMacsFailIsPolledOften) {
+  Folded server({});
+  server.rig.jam(kHost, 200 * kMillisecond);
+  EXPECT_GT(polls_a_second(server), 4);
+}
+
 TEST(Folding, ATamperedHostStillCarriesItsGuests) {
   Server settings;
   settings.host.tamper = {.attacks = {Attack::kModify}, .packets = 0.01};
