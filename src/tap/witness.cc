@@ -33,7 +33,7 @@ Witness::Witness(Logs& logs, const Settings& settings, Nanos since, Knowledge& k
     until = (settings.allowed & permission) != 0 ? kForever : std::min(until, since + kLongestHold);
   if (!settings.may_drop) return;
   lister_.emplace(in_, [this](const Sighting& absent) {
-    cutter_.note_absent();
+    cutter_.note_absent(absent.time);
     if (needs_ties() || settings_.may_send) return;
     absent_.expire(absent.time);
     absent_.add(absent.digest, absent.time);

@@ -72,7 +72,7 @@ TEST_F(WitnessTest, EndsTwoRunsEarlyAfterAPacketThatWasKept) {
   const Log& out = *logs.find(kOutKey);
   std::vector<Nanos> began;
   for (uint64_t run = 0; run < out.open_run(); ++run) began.push_back(out.first_time(run) / kMillisecond);
-  EXPECT_THAT(began, ElementsAre(0, 60, 120, 375));
+  EXPECT_THAT(began, ElementsAre(0, 95, 190, 445));
   EXPECT_THAT(absent, ElementsAre(31));
 }
 
@@ -81,9 +81,7 @@ TEST_F(WitnessTest, LeavesRunsWholeThatFillUpSoon) {
     enter(digest, digest / 50);
     if (digest % 100 != 0) leave(digest, digest / 50);
   }
-  const Log& out = *logs.find(kOutKey);
-  // The first kept packet finds it with nothing to go by.
-  EXPECT_THAT(out.open_run(), testing::Le(40));
+  EXPECT_EQ(logs.find(kOutKey)->open_run(), 39);
 }
 
 class StrictWitnessTest : public WitnessTest {

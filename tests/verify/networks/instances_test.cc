@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/verdict_text.h"
 #include "lab/rig/network_rig.h"

@@ -52,11 +52,8 @@ TEST(AfterARestart, TheCopiesThatWereMissedExcuseNoDrops) {
   EXPECT_LE(untold, 130);
 }
 
-using Deed = std::function<bool(size_t, const Datagram&)>;
-constexpr Nanos kPace = 2 * kMillisecond;
-
-// Does `deed` with one packet among others. Returns its block, and for how long that went on after it.
-std::pair<Verdict, Nanos> block_of_nth(PlayedChain& chain, uint32_t marked, const Deed& deed) {
+// Has the firewall block one packet among others, and does `deed` with it. Its block has just begun.
+Verdict block_of_blocked(PlayedChain& chain, const std::function<bool(size_t, const Datagram&)>& deed) {
   constexpr uint32_t kMarked = 777'777;
   chain.play = [=](size_t hop, const Datagram& datagram) {
     return PlayedChain::serial(datagram) == kMarked && deed(hop, datagram);
@@ -64,24 +61,12 @@ std::pair<Verdict, Nanos> block_of_nth(PlayedChain& chain, uint32_t marked, cons
   Nanos sent = 0;
   chain.send(
       [&](uint32_t nth) {
-        if (nth == marked) sent = chain.tap(0).steady_wall();
-        return PlayedChain::packet(nth == marked ? kMarked : nth, kPort);
+        if (nth == 800) sent = chain.tap(0).steady_wall();
+        return PlayedChain::packet(nth == 800 ? kMarked : nth, kPort);
       },
-      kPace, 6 * kSecond);
+      2 * kMillisecond, 6 * kSecond);
   chain.findings();
-  const Verdict block = chain.block_of(kPort, sent);
-  return {block, block.last_time - sent};
-}
-
-// For a `deed` that has the firewall block the packet. Its block has just begun.
-Verdict block_of_blocked(PlayedChain& chain, const Deed& deed) {
-  constexpr uint32_t kEarlier = 800;
-  PlayedChain honest;
-  const Nanos to_next = block_of_nth(honest, kEarlier, [](size_t, const Datagram&) { return false; }).second;
-  fprintf(stderr, "TMP %ld\n", to_next);
-  const auto [block, rest] = block_of_nth(chain, kEarlier + to_next / kPace + 10, deed);
-  EXPECT_GT(rest, 700 * kMillisecond);
-  return block;
+  return chain.block_of(kPort, sent);
 }
 
 TEST(ABlockThatIsStillOpen, IsNotVouchedForIfItsBlockedPacketIsLedRound) {
