@@ -7,6 +7,4 @@ Class: CAUTIOUS
 
 Two instances of a firewall leave 64% clean at 100 packets/s, and a proxy's chain 97 to 99%. The first cause is guessed.
 
-The firewalls' story has read 97% clean or more since [witnesses end runs early after a kept packet](../calm-polls.md). That is one seed. The proxy has not been run again.
-
-**Test.** `Instances.U35_*`, for the firewalls. The proxy has none.
+**Test.** `Instances.Open_U35_*`, for the firewalls.

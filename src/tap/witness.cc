@@ -32,6 +32,10 @@ Witness::Witness(Logs& logs, const Settings& settings, Nanos since, Knowledge& k
   for (auto& [permission, until] : known_.holds_until)
     until = (settings.allowed & permission) != 0 ? kForever : std::min(until, since + kLongestHold);
   if (!settings.may_drop) return;
+  out_.on_pull([this](Nanos through) {
+    cutter_.note_pull(through);
+    return kForever;
+  });
   lister_.emplace(in_, [this](const Sighting& absent) {
     cutter_.note_absent(absent.time);
     if (needs_ties() || settings_.may_send) return;

@@ -63,25 +63,34 @@ class WitnessTest : public ::testing::Test {
   Nanos in_through = kLongAgo;
 };
 
-TEST_F(WitnessTest, EndsTwoRunsEarlyAfterAPacketThatWasKept) {
-  for (Nanos ms = 0; ms < 500; ms += 5) {
-    enter(1 + ms, ms);
-    if (ms != 30) leave(1 + ms, ms);
+class PulledWitnessTest : public WitnessTest {
+ protected:
+  // Pulls twice, so far apart, and then keeps one packet of many. Returns when the runs after that began.
+  std::vector<Nanos> runs_after_pulls(Nanos apart) {
+    for (const Nanos ms : {1000 - apart, Nanos{1000}}) {
+      enter(ms, ms - 1);
+      leave(ms, ms - 1);
+      pull(ms);
+    }
+    for (Nanos ms = 1005; ms < 1500; ms += 5) {
+      enter(ms, ms);
+      if (ms != 1030) leave(ms, ms);
+    }
+    pull(1500);
+    EXPECT_THAT(absent, ElementsAre(1030));
+    const Log& out = *logs.find(kOutKey);
+    std::vector<Nanos> began;
+    for (uint64_t run = 2; run < out.open_run(); ++run) began.push_back(out.first_time(run) / kMillisecond);
+    return began;
   }
-  pull(500);
-  const Log& out = *logs.find(kOutKey);
-  std::vector<Nanos> began;
-  for (uint64_t run = 0; run < out.open_run(); ++run) began.push_back(out.first_time(run) / kMillisecond);
-  EXPECT_THAT(began, ElementsAre(0, 95, 190, 445));
-  EXPECT_THAT(absent, ElementsAre(31));
+};
+
+TEST_F(PulledWitnessTest, EndsTwoRunsEarlyAfterAKeptPacketIfPullsAreSeldom) {
+  EXPECT_THAT(runs_after_pulls(480), ElementsAre(1005, 1100, 1195, 1450));
 }
 
-TEST_F(WitnessTest, LeavesRunsWholeThatFillUpSoon) {
-  for (Digest digest = 1; digest <= 40 * kMaxRunPackets; ++digest) {
-    enter(digest, digest / 50);
-    if (digest % 100 != 0) leave(digest, digest / 50);
-  }
-  EXPECT_EQ(logs.find(kOutKey)->open_run(), 39);
+TEST_F(PulledWitnessTest, LeavesThemIfPullsAreFrequent) {
+  EXPECT_THAT(runs_after_pulls(240), ElementsAre(1005, 1260));
 }
 
 class StrictWitnessTest : public WitnessTest {
