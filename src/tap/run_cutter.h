@@ -11,7 +11,7 @@ namespace cw::tap {
 class RunCutter {
  public:
   void note_pull(Nanos time) {
-    if (std::exchange(pulled_at_, time) < time - kLongGap && time < kForever)
+    if (std::exchange(unpulled_since_, kForever) < time - kLongGap && time < kForever)
       seldom_until_ = time + kSeldomFor;
   }
 
@@ -22,7 +22,10 @@ class RunCutter {
 
   // Call it after each packet that leaves.
   void cut_if_due(Log& in, Log& out, Nanos time) {
-    if (out.open_count() == 1) began_ = time;
+    if (out.open_count() == 1) {
+      began_ = time;
+      unpulled_since_ = std::min(unpulled_since_, time);
+    }
     if (began_ > brief_until_ || time < began_ + kBriefRun || out.open_count() < kOvertakers) return;
     in.close();
     out.close();
@@ -34,7 +37,7 @@ class RunCutter {
   static constexpr Nanos kBriefRun = 90 * kMillisecond;
   static constexpr uint32_t kOvertakers = 3;  // That the verifier needs.
 
-  Nanos pulled_at_ = kForever;
+  Nanos unpulled_since_ = kForever;
   Nanos seldom_until_ = kLongAgo;
   Nanos began_ = kLongAgo;  // The open run.
   Nanos brief_until_ = kLongAgo;

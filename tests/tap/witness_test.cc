@@ -65,13 +65,12 @@ class WitnessTest : public ::testing::Test {
 
 class PulledWitnessTest : public WitnessTest {
  protected:
-  // Pulls twice, so far apart, and then keeps one packet of many. Returns when the runs after that began.
-  std::vector<Nanos> runs_after_pulls(Nanos apart) {
-    for (const Nanos ms : {1000 - apart, Nanos{1000}}) {
-      enter(ms, ms - 1);
-      leave(ms, ms - 1);
-      pull(ms);
-    }
+  // A packet waits so long for a pull. The function then keeps one packet of many. Returns when the runs
+  // after that began.
+  std::vector<Nanos> runs_after_pulls(Nanos wait) {
+    enter(1, 1000 - wait);
+    leave(1, 1000 - wait);
+    pull(1000);
     for (Nanos ms = 1005; ms < 1500; ms += 5) {
       enter(ms, ms);
       if (ms != 1030) leave(ms, ms);
@@ -80,7 +79,7 @@ class PulledWitnessTest : public WitnessTest {
     EXPECT_THAT(absent, ElementsAre(1030));
     const Log& out = *logs.find(kOutKey);
     std::vector<Nanos> began;
-    for (uint64_t run = 2; run < out.open_run(); ++run) began.push_back(out.first_time(run) / kMillisecond);
+    for (uint64_t run = 1; run < out.open_run(); ++run) began.push_back(out.first_time(run) / kMillisecond);
     return began;
   }
 };
