@@ -1,7 +1,7 @@
 # What a typical server still costs
 
 **The problem.** A typical server should cost 0.05 cores and hold 1.5% of its packets. On a quiet machine it costs 0.127 and holds 4.4%, and a busy one holds 34% against 0.1%. Those are another developer's runs (a model's, like ours).
-This entry says where that goes, and what we would change. **None of the changes is built:** speed work waited for the bugs, and too little time was left to test them.
+This entry says where that goes, and what we would change. [Holding less](holding-less.md) and [stolen time](stolen-time.md) have what was later done about the holds. **None of the changes was built then:** speed work waited for the bugs, and too little time was left to test them.
 
 Our real runs are single ones on three cores of a shared machine, of `bench cluster --attach kernel --rate 16800 --chains 27 --servers 4 --ledgers 1 --replicas 1`. They are of 27175e74, with a trace added for the holds.
 
