@@ -11,11 +11,12 @@ Two CPUs that do so for each other never finish. We had taken that for a rare ra
 | Park at every wait, so that nothing spins | A bulk chain fills its room with three frames, and must then wait all the same. Each wait would also cost a spell's start, and 0.5 ms. Reasoned. |
 | **Park only where both CPUs wait, and neither can take the other's queue over** | Built. |
 
-The parked frame gets a queue of its own CPU, plugged for 0.5 ms past the other queue's opening. Its CPU goes on, so its backlog empties, and the other CPU stops waiting. Four rules keep the order.
+The parked frame gets a queue of its own CPU, plugged for 0.5 ms past the other queue's opening. Its CPU goes on, so its backlog empties, and the other CPU stops waiting. Five rules keep the order.
 
 - **The CPU first ends its own spell.** The chain's later frames there follow the parked one, and must not pass those in an older queue.
 - **The half millisecond is a guess, so it is checked.** The last plug, or an early end, passes a *barrier* that spins until the other's frames are through. If that deadlocks too, the chain is distrusted as before.
 - **The smaller frame is parked.** Acknowledgements do not fill a queue's room, so the barrier is seldom reached early.
+- **A parked queue is never taken over,** since its new CPU would wait at the barrier for itself. Whoever waits for it parks instead.
 - **A deadlock is noted inside the wait.** It used to be read afterwards, when the other CPU might have stopped already, and the frame then passed with no distrust.
 
 An earlier try at N1480 also put the frame into a new queue, and was worse. Its code was not kept, so we cannot say which of these rules it lacked.
@@ -23,7 +24,12 @@ An earlier try at N1480 also put the frame into a new queue, and was worse. Its 
 | Four cores of a shared machine, at a load of 70 to 90 | Without | With |
 |---|---|---|
 | P9's stream of 1 Gbit/s, one run: clean; `timing_noise` | 28%; 65% | 94%; 0 |
-| `BothWaysGatesTest.P9_*`: runs with distrust | 4 of 4 | 0 of 12 |
+| `BothWaysGatesTest.P9_*`: runs with distrust | 4 of 4 | 0 of 12; at a load of 130, 1 of 20 |
+| The same on an emulated Linux 6.1 | Not run | 1 of 4 |
+
+**What went wrong.** The first form failed both runs on the emulator. We guessed that making the plugs took longer there than 0.5 ms, so a CPU now plugs a second time. A barrier also counted any waiting CPU as a deadlock, though
+one that can park gives way: that failed 2 of 4 runs. What is left, by a count at each place that distrusts, is two CPUs at their barriers. A parked queue that fills before its own CPU's backlog is through must
+then either pass its room, which may lose packets, or pass the other's frames. It does the second, and says so.
 
 ## What still spins
 

@@ -20,3 +20,7 @@ To demand the bug would be flaky: with bursts of 100 to 1,000 it took from 1 to 
 **A second try,** which is kept. A queue is taken over only if none of its frames is in its old CPU's backlog, and a deadlock that ends otherwise makes the tagger distrust the chain. The bug still showed, in one of about ten runs of the test on loaded cores. We have no figure for the old code under that load, and no test of the distrust.
 
 It is not [N2581](N2581-busy-server-wrong-verdicts.md): after that fix it showed in one of four runs of the test.
+
+**A third try,** also kept: one of the two CPUs [parks its frame](../parking-frames.md), and a wait that runs out now ends for only one of them. That cured [P9](P9-one-tcp-stream-stops-the-holds.md).
+Two parked queues can still wait for each other, which distrusts the chain. This test showed the bug in one of four runs with the first form of parking, unnoticed by the tagger, and in none of five without it, at a load of 70 to 90.
+We then found two races by reading, and mended them. Whether either was that run's cause is not known, so this stays open.

@@ -29,3 +29,5 @@ No run had a `packet_count` once [N1685](N1685-checker-misdates-overtaken-packet
 **Test.** `SlowCpuGatesTest.Open_N1686_*`.
 
 The same limit ends a sender's wait for a CPU that is emptying a veth's ring ([N2320](N2320-release-on-several-cpus-overflows-ring.md)).
+
+[Parking](../parking-frames.md#what-still-spins) does not change this. It did close one way in which a frame passed held ones with no stall and no distrust, so the full-size run's 66 may have had that third cause.

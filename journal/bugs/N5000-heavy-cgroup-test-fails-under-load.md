@@ -8,3 +8,6 @@ Class: TEST
 **How it showed.** The test asserts that nothing is held while its sender is in a heavy cgroup. Repeated 20 times, with two emulators on three busy cores, it found frames held in 13, both before and after [the prod](../prodding-softirqs.md).
 
 **Cause.** Not traced. Its sender sleeps between frames, and we guess that `ksoftirqd` receives one meanwhile, when no heavy task wants the CPU and the rule allows a spell.
+
+**Tried.** A second thread of that cgroup spun on the sender's CPU. The test as it is failed 4 runs of 8. With the thread no frame was held in 28, which bears the guess out.
+But it starved `ksoftirqd`, so that 3 of those failed in other ways, as with a saturated CPU. It was not kept.

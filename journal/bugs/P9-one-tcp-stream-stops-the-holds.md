@@ -12,4 +12,5 @@ other's backlog was through, so neither's was. After 2 ms both went on, and the 
 
 **Fix.** Of two such CPUs, the one with the smaller frame [parks it](../parking-frames.md) and goes on. The same run then had no `timing_noise` and no distrust. It still had 6% of `tap_overflow`, on a machine at a load of 70 ([U36](U36-bulk-traffic-first-seconds-overflow.md)).
 
-**Test.** `BothWaysGatesTest.P9_*`. Without parking it failed 4 runs of 4.
+**Test.** `BothWaysGatesTest.P9_*`. Without parking, each try of 3 s had distrust, in 4 of 4. With it, 1 try in 20 did at a load of 130, and 1 in 4 on an emulated Linux 6.1, so the test has several tries.
+What is left is [N1480](N1480-two-cpus-trade-held-connections.md).

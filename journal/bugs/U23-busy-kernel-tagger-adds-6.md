@@ -13,3 +13,5 @@ A busy kernel tagger adds 6.7 to 8.6 ms at p99 against a `max_delay` of 3, and a
 
 **Left.** That wait, which `TrainTest.Open_U23_*` shows. To end another CPU's spell would race with that CPU's own frames, as in N1480.
 One cause of the delay was [N2581](N2581-busy-server-wrong-verdicts.md)'s stalls of 50 ms. After that fix the bench above still had 4.0 to 7.1 ms in six runs. That is not traced, and has no test.
+
+**Since then** an early end of a spell has become [much cheaper](../ending-a-spell-cheaply.md), which took 1.3 to 3.4 ms. The bench above was not run again on a quiet machine.

@@ -12,3 +12,5 @@ Bulk traffic's first seconds overflow the small ring, where 426 lost records onc
 **Test.** `WatcherTest.Open_U36_*` shows that a first burst finds only the small ring. The NAT's overflow is a matter of speed, which no test here may check.
 
 **Not mended.** To have the large ring from the start would cost every server 1.2 GiB ([N1645](N1645-full-speed-tcp-is-not-clean.md)).
+
+**Since then** the large ring takes only [what spills](../a-shortcut-for-single-frames.md#spilling), and is made away from the reader's CPU. A first burst still finds only the small one.
