@@ -26,6 +26,7 @@ A round's oldest block has by then waited 0.82 s for the round to end. The frequ
 | Only while calm, and witnesses cut runs at 60 ms | 100% | 729; 1,466; 1,613 | 41 |
 | The same, at 1.35 s and 90 ms | 100% | 729; 1,449; 1,531 | 42 |
 | Cutting only while pulls are seldom, and with the leaner plans of that day | 100% | 729; 1,449; 1,572 | 47 |
+| The same, with no cuts | 99.998% | 958; 1,531; 1,753 | 49 |
 
 **Always sweeping seldom lost.** A chain that carries only its own MAC has rounds of up to 1.5 s, and its tagger steers by the reports. Such chains fell 2.2 and 2.4 s behind, a proof that holds lose packets took 40 spells and not 24,
 and a guest lost blocks when its carrier was jammed. Twenty of the first 750 tests failed. The commit "Be calm whether or not folded MACs are confirmed" has that design in short, and the next takes it back.
@@ -35,7 +36,6 @@ While calm, reports go to the tagger at once, since the next poll may be far off
 
 **Short runs are the witness's job.** Polls could cut them, but would take three more a beat for each chain with an old block. After a kept packet the witness ends two runs at 90 ms, which costs no message.
 Cutting always was tried first. It gave a blocked packet that is led round only about 0.5 s to turn up before its block is judged, where a test's story needs 0.6 s. So it cuts only while packets wait over 300 ms for a pull.
-It also made the expected failure of [U35](bugs/U35-two-instances-firewall-leave-64.md) pass, which is a lead for that bug.
 
 That test, `ABlockThatIsStillOpen.*`, does not show what its name says. With cut runs we moved its packet to a block that stayed open for over 0.7 s, and the block was vouched for all the same.
 The core vouches at the stated limit, as [K3](bugs/K3-blocked-packet-turns-up-late.md) says in the end, and the story passes only because its runs are long.
@@ -60,10 +60,11 @@ The ledger's sink also woke 20 times a second to look at any chain that was over
 | Taps' cores, without their programs | 0.056; 0.053 | 0.043; 0.040 |
 | Timely coverage | 100; 100% | 99.7; 100% |
 | Verdicts within 2 s; wrong ones | All; none | All; none |
-| Delay at p99; the slowest, ms | 1,548; 1,729 and 1,557; 1,720 | 1,655; 1,753 and 1,663; 1,778 |
+| Delay at p99, ms | 1,548; 1,557 | 1,655; 1,663 |
+| The slowest, ms | 1,729; 1,720 | 1,753; 1,778 |
 | Times that a reader was told that it was behind | 3; 3 | 4; 4 |
 
-The later runs polled at 1.45 s. That left readers too little, so it is now 1.35 s. We did not trace the spells of being behind.
+The later runs polled at 1.45 s and always cut runs; the final programs were not timed. An age of 1.45 s left readers too little, so it is now 1.35 s. We did not trace the spells of being behind.
 
 ## Cold state
 
