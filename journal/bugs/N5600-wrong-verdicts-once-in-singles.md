@@ -8,7 +8,7 @@ Class: WRONG
 **How it showed.** Only as `wrong_verdicts` of 5, with 99.3% timely coverage. The developer's script kept nothing else, so the class is a guess, and the lab may be at fault. The taps switched 900 times a second, against 600 in most runs.
 The programs were 93e13118's, with the taps' quick paths and the tagger's sleep.
 
-**Tried.** RUNS more runs of those programs had none: with the same command, and at 45,000 packets a second, two at once.
+**Tried.** 52 other runs of those programs had none: 28 with the same command, and 24 at 45,000 packets a second, two at once.
 
 **Cause.** Not known.
 
