@@ -108,18 +108,19 @@ void drain_and_restart_ledger(Scene& scene) {
 }
 
 // Changes the busiest chains, one a server.
-void change_settings(Scene& scene) {
+void change_settings(Scene& scene, Nanos withheld) {
   const Plan& plan = scene.cluster.plan();
   pb::ApplySpecs change;
   pb::ChainSpec& spec = *change.add_chains() =
       plan.spec(plan.chains[scene.random.below(plan.servers.size())]);
   scene.touched.insert(spec.name());
   scene.mark();
-  if (scene.random.chance(0.5)) return scene.operate("POST", "chains/" + spec.name() + "/rotate-key");
+  if (scene.random.chance(0.5))
+    return scene.operate("POST", "chains/" + spec.name() + "/rotate-key", nullptr, withheld);
   spec.set_flows(std::array{pb::FLOWS_AUTO, pb::FLOWS_CONNECTION, pb::FLOWS_CHAIN}[scene.random.below(3)]);
   spec.set_max_delay_us(2000 + scene.random.below(2000));
   scene.note(fmt::format("{} gets {}", spec.name(), pb::FlowPolicy_Name(spec.flows())));
-  scene.operate("POST", "apply", &change);
+  scene.operate("POST", "apply", &change, withheld);
 }
 
 void change_settings_behind_a_taps_back(Scene& scene) {
@@ -130,7 +131,8 @@ void change_settings_behind_a_taps_back(Scene& scene) {
     if (node.name != tap && node.server == settings.find(tap)->server) sources.insert(node.name);
   }
   scene.cut_at_random({tap}, sources);
-  change_settings(scene);
+  constexpr Nanos kWaitForTaps = 6 * kSecond;  // Only then does a gateway answer, and name the tap.
+  change_settings(scene, kWaitForTaps);
   scene.wait(1, 2);
   scene.heal();
   scene.mark();
@@ -184,7 +186,7 @@ std::vector<FaultKind> all_fault_kinds(Attach attach) {
   std::vector<FaultKind> kinds = {
       {"tap_crash_rest_down", Lane::kAll, crash_tap_with_the_rest_down},
       {"tap_disk_empty", Lane::kTaps, empty_a_taps_disk},
-      {"settings_change", Lane::kTaps, change_settings},
+      {"settings_change", Lane::kTaps, [](Scene& scene) { change_settings(scene, 0); }},
       {"settings_change_tap_cut", Lane::kTaps, change_settings_behind_a_taps_back},
       {"flood", Lane::kTaps, flood},
       {"verifier_crash", Lane::kVerifiers,

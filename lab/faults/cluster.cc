@@ -105,16 +105,16 @@ bool FaultCluster::ledgers_whole() const {
 
 template <typename Answer>
 Result<Answer> FaultCluster::ask(std::string_view method, const std::string& path,
-                                 const google::protobuf::Message* body) const {
-  auto http = open_gateways(plan_, settings_.data.operator_token(), lab_now());
+                                 const google::protobuf::Message* body, Nanos withheld) const {
+  auto http = open_gateways(plan_, settings_.data.operator_token(), lab_now(), withheld);
   if (!http) return http.error();
   return cli::OperatorClient(std::move(*http), false).ask<Answer>(method, path, body);
 }
 
 Status FaultCluster::operate(std::string_view method, const std::string& path, Nanos deadline,
-                             const google::protobuf::Message* body) const {
+                             const google::protobuf::Message* body, Nanos withheld) const {
   for (;; sleep_until(lab_now() + kRetryAfter)) {
-    const auto answer = ask<pb::ChangeAnswer>(method, path, body);
+    const auto answer = ask<pb::ChangeAnswer>(method, path, body, withheld);
     if (answer) return {};
     if (lab_now() > deadline) return answer.error();
   }

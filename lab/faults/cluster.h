@@ -45,8 +45,9 @@ class FaultCluster {
   bool ledgers_whole() const;
 
   // Calls an operator's endpoint, and tries again until `deadline` while the cluster cannot answer.
+  // `withheld` is as in open_gateways().
   Status operate(std::string_view method, const std::string& path, Nanos deadline,
-                 const google::protobuf::Message* body = nullptr) const;
+                 const google::protobuf::Message* body = nullptr, Nanos withheld = 0) const;
   Result<pb::ChainList> chains() const;
   Result<pb::ClusterStatus> status() const;
 
@@ -57,7 +58,7 @@ class FaultCluster {
 
   template <typename Answer>
   Result<Answer> ask(std::string_view method, const std::string& path,
-                     const google::protobuf::Message* body = nullptr) const;
+                     const google::protobuf::Message* body = nullptr, Nanos withheld = 0) const;
 
   Plan plan_;
   node::Settings settings_;

@@ -104,9 +104,10 @@ void Scene::heal() {
   cuts_.clear();
 }
 
-void Scene::operate(std::string_view method, const std::string& path, const google::protobuf::Message* body) {
+void Scene::operate(std::string_view method, const std::string& path, const google::protobuf::Message* body,
+                    Nanos withheld) {
   note(path);
-  const Status done = cluster.operate(method, path, lab_now() + kPatience, body);
+  const Status done = cluster.operate(method, path, lab_now() + kPatience, body, withheld);
   if (!done) stuck.push_back(fmt::format("{}: {}", path, done.error().message));
 }
 

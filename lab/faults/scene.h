@@ -33,7 +33,7 @@ class Scene {
   void cut_at_random(const Nodes& one_side, const Nodes& other_side);
   void heal();
   void operate(std::string_view method, const std::string& path,
-               const google::protobuf::Message* body = nullptr);
+               const google::protobuf::Message* body = nullptr, Nanos withheld = 0);
 
   void wait(double least_seconds, double most_seconds);
 

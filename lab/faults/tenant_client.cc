@@ -30,13 +30,15 @@ Page parse_page(const std::string& body, Nanos asked) {
 }  // namespace
 
 Result<std::unique_ptr<http::Client>> open_gateways(const Plan& plan, const std::filesystem::path& token_file,
-                                                    size_t first) {
+                                                    size_t first, Nanos withheld) {
   const Result<std::string> token = io::read_trimmed(token_file);
   if (!token) return token.error();
   std::vector<std::string> urls = plan.gateway_urls();
   std::ranges::rotate(urls, urls.begin() + first % urls.size());
-  return http::Client::open(
-      {.urls = urls, .token = *token, .authority = plan.settings.data.authority(), .timeout = kPatience});
+  return http::Client::open({.urls = urls,
+                             .token = *token,
+                             .authority = plan.settings.data.authority(),
+                             .timeout = kPatience + withheld});
 }
 
 Result<Page> read_page(http::Client& client, const std::string& chain, const std::string& cursor) {

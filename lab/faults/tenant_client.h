@@ -6,9 +6,10 @@
 // What a tenant asks of the gateways, apart from following.
 namespace cw::lab {
 
-// A client that tries gateway number `first` before the others.
+// A client that tries gateway number `first` before the others. Its answers may be `withheld` for so long,
+// besides the usual wait.
 Result<std::unique_ptr<http::Client>> open_gateways(const Plan& plan, const std::filesystem::path& token_file,
-                                                    size_t first);
+                                                    size_t first, Nanos withheld = 0);
 
 struct Page {
   std::vector<Heard> verdicts;
