@@ -27,11 +27,13 @@ A round's oldest block has by then waited 0.82 s for the round to end. The frequ
 | The same, at 1.35 s and 90 ms | 100% | 729; 1,449; 1,531 | 42 |
 | Cutting only while pulls are seldom, and with the leaner plans of that day | 100% | 729; 1,449; 1,572 | 47 |
 | The same, with no cuts | 99.998% | 958; 1,531; 1,753 | 49 |
+| **With cuts, and a share may wait 0.6 s** | 100% | 729; 1,449; 1,564 | 46 |
 
 **Always sweeping seldom lost.** A chain that carries only its own MAC has rounds of up to 1.5 s, and its tagger steers by the reports. Such chains fell 2.2 and 2.4 s behind, a proof that holds lose packets took 40 spells and not 24,
 and a guest lost blocks when its carrier was jammed. Twenty of the first 750 tests failed. The commit "Be calm whether or not folded MACs are confirmed" has that design in short, and the next takes it back.
 
 **So calm is earned.** The `FoldBoard` says whether folded MACs are being confirmed on time, and any chain that needs sweeps ends the calm for 2 s. Otherwise the schedule is the old one, to the millisecond.
+A share could at first wait 0.4 s. The leaner plans take that long, so honest servers kept leaving the calm, and `Folding/TamperedGuest` failed by 35 ms in two of four kinds. Longer cutting and fewer alerts did not mend that, and 0.6 s did.
 While calm, reports go to the tagger at once, since the next poll may be far off.
 
 **Short runs are the witness's job.** Polls could cut them, but would take three more a beat for each chain with an old block. After a kept packet the witness ends two runs at 90 ms, which costs no message.
