@@ -9,4 +9,4 @@ Class: WRONG
 
 **Rule.** A copy labels a finding of its connection by either tag.
 
-**Test.** `Switched.N4723_*` checks only that pairing. The whole case was run by hand, before and after.
+**Test.** `Switched.N4723_*` checks that pairing, and `Migration.N5305_AndUnder*` the whole case.

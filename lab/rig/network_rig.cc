@@ -292,7 +292,12 @@ void NetworkRig::cross_link(int stage, int from, Flight flight) {
                          .jitter = 80 * kMicrosecond};
   const int arm = to / 16 * 32 + to % 16 + (flight.back ? 16 : 0);
   Link& link = stages_[stage].links.try_emplace(arm, way, scramble(stage, arm)).first->second;
-  world_.after(link.arrival(world_.now()) - world_.now(),
+  const Nanos delay = link.arrival(world_.now()) - world_.now();
+  if (is_copying_ && stage == last_stage() && flight.deed == nullptr) {
+    ++copies_;
+    world_.after(delay, [=, this] { arrive(stage, 1 - to, flight); });
+  }
+  world_.after(delay,
                [=, this, flight = std::move(flight)]() mutable { arrive(stage, to, std::move(flight)); });
 }
 
@@ -363,7 +368,7 @@ bool NetworkRig::account_for(const Finding& finding) {
 
 NetworkRig::Report NetworkRig::finish() {
   world_.run_for(20 * kSecond);
-  Report report{.sent = sent_};
+  Report report{.sent = sent_, .unlabelled_copies = copies_};
   std::set<std::tuple<LogId, uint64_t, uint64_t>> blocks;
   std::vector<const Finding*> findings;
   for (const Verdict& verdict : verdicts()) {
@@ -371,6 +376,11 @@ NetworkRig::Report NetworkRig::finish() {
       report.wrongs.push_back("told twice: " + format_line("", verdict, false));
     report.in_blocks += verdict.flow == kStrayFlow ? 0 : verdict.packets;
     for (const Finding& finding : verdict.findings) {
+      const uint64_t packets = finding.packets + finding.sequels;
+      if (finding.switched && finding.kind == Kind::kInject && packets <= report.unlabelled_copies) {
+        report.unlabelled_copies -= packets;
+        continue;
+      }
       findings.push_back(&finding);
       if (finding.packets > 0)
         report.findings.push_back(fmt::format("{} {}", name_of(finding.kind), finding.where));

@@ -53,6 +53,7 @@ class NetworkRig {
     std::vector<Done> hidden;           // With no finding, in a time that is told as of unknown contents.
     uint64_t sent = 0;
     uint64_t in_blocks = 0;
+    uint64_t unlabelled_copies = 0;
   };
 
   NetworkRig(uint64_t seed, std::vector<Stage> stages, double rate = 1000);
@@ -65,6 +66,9 @@ class NetworkRig {
   void answer_from(int stage);
   // Or an ICMP packet on the way forward, which only a witness that is down can let pass as its own.
   void reject_at(int stage);
+
+  // As while a guest migrates, the last link delivers each packet to the exit's instances a and b.
+  void copy_to_both_exits(bool does) { is_copying_ = does; }
 
   // The stage's packets go to these instances from now on.
   void steer(int stage, std::vector<int> instances) { stages_[stage].steered = std::move(instances); }
@@ -144,6 +148,8 @@ class NetworkRig {
   Nanos mix_start_ = 0;
   uint32_t serial_ = 0;
   uint64_t sent_ = 0;
+  bool is_copying_ = false;
+  uint64_t copies_ = 0;
 };
 
 }  // namespace cw::lab

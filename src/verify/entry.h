@@ -12,7 +12,6 @@ struct Entry {
     Mark mark;
     Strays strays;
     FoldBoard* folds = nullptr;
-    ExitCopies& copies;
   };
 
   // `tagger` is its source's index.

@@ -59,8 +59,7 @@ class HomelessFindings : public testing::Test {
   Layout layout_{chain_};
   recover::Recovery recovery_{chain_, {}};
   Assembler assembler_{chain_, nullptr};
-  ExitCopies copies_{pb::Chain()};
-  Attribution attribution_{layout_, recovery_, assembler_, strays, copies_};
+  Attribution attribution_{layout_, recovery_, assembler_, strays};
   Judge judge_{0, {.log = kLog}, {layout_, assembler_, attribution_, strays}};
 };
 

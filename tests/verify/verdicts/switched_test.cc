@@ -1,6 +1,6 @@
 // A link that is declared switched refuses connections and copies packets. Neither is excused.
 #include "tests/verify/verdicts/played_chain.h"
-#include "verify/exit_copies.h"
+#include "verify/recover/exit_copies.h"
 #include "verify/recover/shape.h"
 
 namespace cw::lab::switched_test {
@@ -92,15 +92,16 @@ TEST(Switched, OnlyAPacketThatAnotherExitHasJustLoggedIsACopy) {
     pb::Chain chain;
     chain.add_more_exits()->set_instance(1);
     chain.set_exit_switched(is_switched);
-    verify::ExitCopies copies(chain);
+    recover::ExitCopies copies(chain);
     const Sighting first{.digest = 7, .time = kSecond, .tag = 3};
     const Sighting second{.digest = second_digest, .time = kSecond + later, .tag = 3};
-    copies.add({kExit, 0}, {&first, 1}, 0, kMicrosecond);
-    copies.add({kExit, second_exit}, {&second, 1}, 0, kMicrosecond);
+    copies.add(0, first, {}, {first.time, first.time});
+    copies.add(second_exit, second, {}, {second.time, second.time});
     const decide::Finding extra{.kind = Kind::kInject,
-                                .seen = {{kExit, second_exit}, 3, second.time, second.time}};
+                                .seen = {{kExit, second_exit}, 3, second.time, second.time},
+                                .digest = second_digest};
     int count = 0;
-    while (count < 3 && copies.take(extra, 3)) ++count;
+    while (count < 3 && copies.take(extra)) ++count;
     return count;
   };
   EXPECT_EQ(labels(true, 1, 7, kMillisecond), 1);
@@ -110,16 +111,21 @@ TEST(Switched, OnlyAPacketThatAnotherExitHasJustLoggedIsACopy) {
   EXPECT_EQ(labels(true, 1, 7, 500 * kMillisecond), 0);
 }
 
-TEST(Switched, N4723_ACopyIsKnownByEitherKeysTag) {
+TEST(Switched, N4723_ACopyIsKnownByItsNameInTheCore) {
   pb::Chain chain;
   chain.add_more_exits()->set_instance(1);
   chain.set_exit_switched(true);
-  verify::ExitCopies copies(chain);
-  const Sighting packet{.digest = 7, .time = kSecond, .tag = 3};
-  for (const uint8_t exit : {0, 1}) copies.add({1, exit}, {&packet, 1}, 0, kMicrosecond);
-  const decide::Finding extra{.kind = Kind::kInject, .seen = {{1, 1}, 9, kSecond, kSecond}};
-  EXPECT_FALSE(copies.take(extra, 4));
-  EXPECT_TRUE(copies.take(extra, 3));
+  const auto is_copy = [&](Digest in_core, bool is_renamed) {
+    recover::ExitCopies copies(chain);
+    for (const uint8_t exit : {0, 1})
+      copies.add(exit, {.digest = 7, .time = kSecond}, tap::KeyedName{.digest = 9}, {kSecond, kSecond});
+    if (is_renamed) copies.rename([](Digest former) { return former == 9 ? 7 : former; });
+    return copies.take({.kind = Kind::kInject, .seen = {{1, 1}, 3, kSecond, kSecond}, .digest = in_core});
+  };
+  EXPECT_TRUE(is_copy(9, false));
+  EXPECT_FALSE(is_copy(8, false));
+  EXPECT_TRUE(is_copy(7, true));
+  EXPECT_FALSE(is_copy(9, true));
 }
 
 }  // namespace
