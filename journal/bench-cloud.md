@@ -60,7 +60,7 @@ A packet is lost once later ones have overtaken it on the way to every instance.
 | A shorter limit on every link with instances | A busy function's long queue would be accused beside a fast one. |
 | **0.8 s on a switched link to the exit, once the packet is overtaken at any instance** | Built. |
 
-The cost: if one server's switch holds packets for 0.8 to 3 s while another's works, they now read `drop`. With one instance they already did after 0.4 s. We tried 1.2 s first. A block may have ended 0.4 s before the drop in its round, and `status` still complained twice in a run.
+The cost: if one server's switch holds packets for 0.8 to 3 s while another's works, they now read `drop`. With one instance they already did after 0.4 s. A queue that is seen to be long has its 3 s again ([N5754](bugs/N5754-slow-exit-accused-beside-a-fast-one.md)). We tried 1.2 s first. A block may have ended 0.4 s before the drop in its round, and `status` still complained twice in a run.
 
 ## The checker's window
 

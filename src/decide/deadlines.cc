@@ -81,6 +81,7 @@ void Lane::add_overtaker(uint8_t to, bool back, uint64_t name, Nanos entered, Na
   auto way = std::ranges::find(ways_, std::pair(to, back), &Way::key);
   if (way == ways_.end()) way = ways_.insert(way, {.to = to, .back = back});
   (proven ? way->proven : way->likely).add(name, entered, left);
+  if (entered + kOvertakenLimit < left) way->last_slow = std::max(way->last_slow, left);
 }
 
 void Lane::advance(Nanos bound, std::span<const uint8_t> instances, Barred barred, bool is_switched) {
@@ -103,7 +104,11 @@ void Lane::advance(Nanos bound, std::span<const uint8_t> instances, Barred barre
     }
   }
   if (!is_switched) return;
+  // An instance that lets out packets late is not idle, and this one may be further back in its queue.
+  std::array<bool, 2> has_queue{};
+  for (const Way& way : ways_) has_queue[way.back] |= way.last_slow >= bound - kSwitchedLimit;
   for (const Way& way : ways_) {
+    if (has_queue[way.back]) continue;
     Nanos& overdue = limits_[way.back].overdue;
     overdue = std::max(overdue, std::min(way.proven.passed(), bound - kSwitchedLimit - kTick));
   }
@@ -127,6 +132,7 @@ void Lane::transfer(Archive& archive, bool has_packets) {
     if (archive.format() > 2) archive.flags(way.back);
     way.proven.transfer(archive);
     way.likely.transfer(archive);
+    if (archive.format() > 3) archive.time(way.last_slow);
   });
 }
 
