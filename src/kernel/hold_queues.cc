@@ -41,7 +41,7 @@ uint32_t group_of(const Hooks::Owner& owner, uint32_t number) {
 
 struct Group {
   std::set<int> devices;
-  std::string programs;  // The ids that its hub notes.
+  std::set<uint32_t> programs;  // The ids that its hub notes.
 };
 
 // Those of this tagger's that have devices.
@@ -53,7 +53,8 @@ std::map<uint32_t, Group> find_groups(const Hooks::Owner& owner) {
     Group& group = groups[load<uint32_t>(number.data())];
     if (!group.devices.insert(load<ifinfomsg>(link.data()).ifi_index).second) return;
     const Bytes alias = value_in(link.subspan(sizeof(ifinfomsg)), IFLA_IFALIAS);
-    group.programs += std::string(alias.begin(), std::ranges::find(alias, 0)) + ' ';
+    std::istringstream programs(std::string(alias.begin(), std::ranges::find(alias, 0)));
+    for (uint32_t program = 0; programs >> program;) group.programs.insert(program);
   };
   // A list that keeps changing may lack any of them, but hardly the same each time.
   constexpr int kMostLists = 8;
@@ -176,17 +177,18 @@ Status add_dead_end(int bridge, uint32_t group) {
 
 }  // namespace
 
-void HoldQueues::remove_left_by(const Hooks::Owner& owner, Nanos lease, const HoldQueues* own) {
+void HoldQueues::remove_left_by(const Hooks::Owner& owner, Nanos lease, const HoldQueues* own,
+                                uint32_t predecessor) {
   std::map<uint32_t, Group> left = find_groups(owner);
   if (own != nullptr) left.erase(own->group_);
+  std::erase_if(left, [&](const auto& each) { return each.second.programs.contains(predecessor); });
   if (left.empty()) return;
   const Nanos limit = io::monotonic_now() + lease + 10 * kSecond;
   std::this_thread::sleep_for(std::chrono::nanoseconds(lease));
   for (const auto& [number, group] : left) {
     while (std::ranges::any_of(group.devices, has_queue) && io::monotonic_now() < limit)
       std::this_thread::sleep_for(std::chrono::milliseconds(1));
-    std::istringstream programs(group.programs);
-    for (uint32_t program = 0; programs >> program;) Hooks::remove_from_tcx(program);
+    for (const uint32_t program : group.programs) Hooks::remove_from_tcx(program);
     remove_group(number);
   }
 }

@@ -14,7 +14,9 @@ class HoldQueues {
  public:
   // Waits until those of an earlier process are empty, and removes them and its tcx programs. It must have
   // stopped renewing its lease, which lasts for `lease`. This process's `own`, if it has any, stay.
-  static void remove_left_by(const Hooks::Owner& owner, Nanos lease, const HoldQueues* own = nullptr);
+  // So do those of a process that is handing over, which is known by the id of one of its programs.
+  static void remove_left_by(const Hooks::Owner& owner, Nanos lease, const HoldQueues* own = nullptr,
+                             uint32_t predecessor = 0);
 
   // `program` is programs/gate.bpf.cc. There is a hub at first, and one queue for each direction.
   // `prods` adds the devices that programs/softirqs.h needs.
