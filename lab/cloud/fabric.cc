@@ -262,7 +262,8 @@ std::vector<Frame> Fabric::transmit(const Device& device, const Frame& frame) co
 // The copy of an altered or rerouted packet may be told as a second such.
 void Fabric::note_copy(const Packet& packet) {
   note_life(packet, Kind::kInject, Place::kLastLink);
-  if (packet.done) note_life(packet, packet.done->kind, packet.done->place);
+  if (packet.done && (packet.done->kind != Kind::kInject || packet.done->place != Place::kLastLink))
+    note_life(packet, packet.done->kind, packet.done->place);
 }
 
 void Fabric::note_life(const Packet& packet, Kind kind, Place place) {
