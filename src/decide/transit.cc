@@ -25,16 +25,20 @@ void Transit::advance(Nanos now, std::vector<Deeds>& out) {
   if (now >= expired_at_ + kTransitGrain) expire(now, out);
 }
 
-size_t Transit::enter(std::span<const uint64_t> names, Time time) {
+size_t Transit::enter(std::span<const uint64_t> names, Time time, std::span<const uint64_t> states) {
+  assert(states.empty() || states.size() == names.size());
   assert(epoch_ > kLongAgo);
   const size_t room = rules_.most_inside - std::min(inside_.size() + listed_copies_, rules_.most_inside);
   last_by_ = std::max(last_by_, millis(time.hi) + 1);
-  const Entry entry{millis(time.lo), last_by_};
-  for (const uint64_t name : names.first(std::min(room, names.size()))) {
+  Entry entry{millis(time.lo), last_by_};
+  for (size_t index = 0; index < std::min(room, names.size()); ++index) {
+    const uint64_t name = names[index];
+    if (!states.empty()) entry.state = states[index];
     const auto [oldest, is_new] = inside_.try_emplace(name, entry);
     if (is_new) [[likely]]
       continue;
     oldest->second.since = std::min(oldest->second.since, entry.since);
+    if (oldest->second.state != entry.state) oldest->second.state = kAnyState;
     std::vector<Copies>& copies = copies_[name];
     if (copies.empty() || copies.back().by != entry.by) {
       copies.push_back({entry.by, 0});
@@ -77,7 +81,9 @@ bool Transit::take_copy(uint64_t name, Entry& entry) {
   return true;
 }
 
-void Transit::leave(std::span<const uint64_t> names, Time time, bool in_shadow, std::vector<Deeds>& out) {
+void Transit::leave(std::span<const uint64_t> names, Time time, bool in_shadow, std::vector<Deeds>& out,
+                    std::span<const uint64_t> states, const Allows& allows) {
+  assert(states.empty() || states.size() == names.size());
   take_unnamed(names.size());
   const size_t first_deeds = out.size();
   const bool recalls = !rules_.may_send && (in_shadow || !recalled_.empty());
@@ -85,7 +91,11 @@ void Transit::leave(std::span<const uint64_t> names, Time time, bool in_shadow, 
     if (recalls && index + kPrefetchedNames < names.size())
       recalled_.prefetch_for(names[index + kPrefetchedNames] & kNameMask);
     const uint64_t name = names[index] & kNameMask;
-    if (const auto oldest = inside_.find(name); oldest != inside_.end()) {
+    const uint64_t state = states.empty() ? 0 : states[index];
+    const auto fits = [&](uint64_t entered) {
+      return entered == state || entered == kAnyState || allows(entered, state);
+    };
+    if (const auto oldest = inside_.find(name); oldest != inside_.end() && fits(oldest->second.state)) {
       if (!take_copy(name, oldest->second)) inside_.erase(oldest);
       if (recalls && (in_shadow || recalled_.may_have(name))) recalled_.add(name);
     } else if (!rules_.may_send && !(recalls && recalled_.may_have(name))) {

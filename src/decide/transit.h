@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <functional>
 #include <map>
 #include <span>
 #include <vector>
@@ -22,12 +23,11 @@ class Transit {
   static constexpr int kNoteAt = 56;
   static constexpr uint64_t kNameMask = (uint64_t{1} << kNoteAt) - 1;
 
-  static constexpr size_t kMostInside = 1'500'000;  // They take 33 MB.
-  static constexpr size_t kLeastInside =
-      1'680;  // And these 32 kB, which is about what its filter begins with.
+  static constexpr size_t kMostInside = 1'500'000;  // They take 49 MB.
+  static constexpr size_t kLeastInside = 1'680;     // And these 48 kB.
 
   // What an entry may take: in a table that has just doubled, beside the old one, and in the filter.
-  static constexpr size_t kBytesAnEntry = 80;
+  static constexpr size_t kBytesAnEntry = 104;
 
   struct Rules {
     Nanos limit = 0;  // An entry is due so long after the end of its time.
@@ -51,6 +51,10 @@ class Transit {
     Time time;
   };
 
+  // A packet may have a state, which is the caller's but for its top bit. An exit takes an entry in another
+  // state only if this says so. Copies that are inside together in different states fit any exit.
+  using Allows = std::function<bool(uint64_t entered, uint64_t left)>;
+
   explicit Transit(const Rules& rules) : rules_(rules), recalled_(rules.kept, rules.most_inside) {}
 
   // Call it before the entries that begin by `now`, and then the exits that end by then. Times must rise.
@@ -59,11 +63,12 @@ class Transit {
   // They all have one note. Returns how many it had no room to name, whose exits the caller must excuse.
   // Their drops are told by number: each exit from the hop is taken for the oldest of them, whatever else it
   // takes.
-  size_t enter(std::span<const uint64_t> names, Time time);
+  size_t enter(std::span<const uint64_t> names, Time time, std::span<const uint64_t> states = {});
 
   // In a shadow, an exit may be an unlogged packet that takes its twin's entry. The twin then finds none, or
   // takes the next one's. So such a name is recalled, and is no injection for as long as it keeps coming.
-  void leave(std::span<const uint64_t> names, Time time, bool in_shadow, std::vector<Deeds>& out);
+  void leave(std::span<const uint64_t> names, Time time, bool in_shadow, std::vector<Deeds>& out,
+             std::span<const uint64_t> states = {}, const Allows& allows = {});
 
   // A packet that entered before the logs began, and may yet leave.
   void recall(uint64_t name) { recalled_.add(name & kNameMask); }
@@ -73,6 +78,8 @@ class Transit {
 
  private:
   using Millis = int32_t;  // From `epoch_`.
+
+  static constexpr uint64_t kAnyState = uint64_t{1} << 63;
 
   struct ByName {
     size_t operator()(uint64_t name) const { return name & kNameMask; }
@@ -85,6 +92,7 @@ class Transit {
   struct Entry {
     Millis since;  // Some packet of that name has been inside from then on.
     Millis by;
+    uint64_t state = 0;  // Of all that have entered since then.
   };
 
   // Further entries of that name.

@@ -11,6 +11,36 @@ constexpr Nanos kNewestTally = 60 * kSecond;  // A tap goes on logging while it 
 
 enum TallyFlag : uint8_t { kIsEvicted = 1, kIsTied = 2 };
 
+void write_envelopes(Writer& out, const Tally& tally) {
+  for (Envelope last = 0; const Tally::Alike& alike : tally.envelopes) {
+    out.varint(uint64_t{alike.packets} << 2 | static_cast<uint8_t>(alike.health));
+    out.varint(alike.envelope ^ std::exchange(last, alike.envelope));
+  }
+  out.varint(tally.routed.size());
+  for (const RoutedHeader& header : tally.routed) {
+    out.fixed(header.plain, kEnvelopeBytes);
+    out.fixed(header.routed, kEnvelopeBytes);
+  }
+}
+
+void read_envelopes(Reader& in, Tally& tally) {
+  Envelope last = 0;
+  for (size_t left = tally.names.size(); left > 0 && in.ok();) {
+    const uint64_t head = in.varint();
+    const uint64_t packets = head >> 2;
+    last ^= in.varint();
+    if (packets == 0 || packets > left || last >> 8 * kEnvelopeBytes != 0) return in.fail();
+    tally.envelopes.push_back({static_cast<uint32_t>(packets), static_cast<Health>(head & 3), last});
+    left -= packets;
+  }
+  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
+    const RoutedHeader header{in.fixed(kEnvelopeBytes), in.fixed(kEnvelopeBytes)};
+    if (left > tally.names.size() || (!tally.routed.empty() && header.plain <= tally.routed.back().plain))
+      return in.fail();
+    tally.routed.push_back(header);
+  }
+}
+
 }  // namespace
 
 Tally Tally::of(Run run, const PackedPackets& packets, Tallying wanted) {
@@ -20,6 +50,7 @@ Tally Tally::of(Run run, const PackedPackets& packets, Tallying wanted) {
     return tally;
   }
   tally.ties = std::move(run.ties);
+  for (const RoutedHeader& header : run.routed) tally.routed.push_back({header.plain, header.routed});
   tally.names.resize(packets.size());
   Stretch open{0, packets.first_time(), packets.first_time()};
   for (size_t index = 0; index < packets.size(); ++index) {
@@ -29,6 +60,7 @@ Tally Tally::of(Run run, const PackedPackets& packets, Tallying wanted) {
     ++open.packets;
     open.last = packet.time;
     tally.names[index] = packet.digest | (packet.envelope >> Steering::kMarksAt & wanted.marks) << kMarksAt;
+    Alike{1, packet.health, packet.envelope}.add_to(tally.envelopes);
   }
   tally.stretches.push_back(open);
   return tally;
@@ -44,6 +76,7 @@ void write_tally(Writer& out, const Tally& tally, Nanos now) {
     out.zigzag(wrapping_sub(now, stretch.last));
   }
   out.raw(tally.names.data(), tally.names.size() * sizeof(uint64_t));
+  if (!tally.is_evicted()) write_envelopes(out, tally);
   if (!tally.ties.empty()) tally.ties.write(out);
 }
 
@@ -70,6 +103,7 @@ Tally read_tally(Reader& in, Nanos now) {
   if (!in.ok() || flags == kIsEvicted) return tally;
   tally.names.resize(packets);
   in.raw(tally.names.data(), packets * sizeof(uint64_t));
+  read_envelopes(in, tally);
   if (flags == kIsTied) tally.ties = Ties::read(in, packets, kMaxListed);
   return tally;
 }

@@ -18,7 +18,7 @@ struct Tallying {
   bool operator==(const Tallying&) const = default;
 };
 
-// One run, with only the names of its packets and their rough times.
+// One run, with only the names and envelopes of its packets, and their rough times.
 struct Tally {
   static constexpr Nanos kLongestStretch = 10 * kMillisecond;
   static constexpr int kMarksAt = 8 * kDigestBytes;
@@ -32,15 +32,34 @@ struct Tally {
     bool operator==(const Stretch&) const = default;
   };
 
+  // Consecutive packets with one envelope.
+  struct Alike {
+    void add_to(std::vector<Alike>& list) const {
+      if (list.empty() || list.back().envelope != envelope || list.back().health != health)
+        return list.push_back(*this);
+      list.back().packets += packets;
+    }
+
+    uint32_t packets = 0;
+    Health health = Health::kHealthy;
+    Envelope envelope = 0;
+
+    bool operator==(const Alike&) const = default;
+  };
+
   // `packets` are the run's, or none if the tap has let them go.
   static Tally of(Run run, const PackedPackets& packets, Tallying wanted);
 
   bool is_evicted() const { return names.empty() && stretches.front().packets > 0; }
-  size_t weight() const { return 1 + names.size() + stretches.size() + 2 * ties.size(); }
+  size_t weight() const {
+    return 1 + names.size() + stretches.size() + envelopes.size() + 2 * (ties.size() + routed.size());
+  }
 
-  std::vector<Stretch> stretches;  // At least one. An empty or evicted run has just one, of any length.
-  std::vector<uint64_t> names;     // Each packet's digest, with its marks above.
-  uint32_t aliases = 0;            // A tap above may have logged so many with other digests.
+  std::vector<Stretch> stretches;    // At least one. An empty or evicted run has just one, of any length.
+  std::vector<uint64_t> names;       // Each packet's digest, with its marks above.
+  std::vector<Alike> envelopes;      // Of all those.
+  std::vector<RoutedHeader> routed;  // As in the run, without the former ones.
+  uint32_t aliases = 0;              // A tap above may have logged so many with other digests.
   Ties ties;
 
   bool operator==(const Tally&) const = default;

@@ -50,6 +50,15 @@ bool keeps_permissions(const recover::Span& span, size_t hop) {
   });
 }
 
+bool has_two_headers(const tap::Steering* steering, size_t hops) {
+  for (int step = 1; steering != nullptr && step <= recover::step_of(hops); ++step) {
+    for (int marks = 0; marks < 2 * kBackMark; ++marks) {
+      if (steering->is_routed_for_some(step, marks)) return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 bool CoarseVerifier::can_follow(const recover::Span& span, const Checkpoint& saved) {
@@ -73,7 +82,9 @@ CoarseVerifier::CoarseVerifier(const recover::Span& span, const Checkpoint& save
     const decide::Rules& rules = shaped.rules;
     const size_t index = hops_.size();
     const Nanos kept = hold_ + kWidestTime + (rules.may_drop ? kLateLimit : 0);
-    Hop& hop = hops_.emplace_back(Hop{.kept = kept, .recuts = rules.recuts});
+    Hop& hop = hops_.emplace_back(Hop{.envelopes = {shaped, has_two_headers(steering_.get(), shape_.size())},
+                                      .kept = kept,
+                                      .recuts = rules.recuts});
     if (Layout::is_function(index) && (shaped.kind != decide::Hop::kFunction ||
                                        (rules.may_drop && rules.may_send) || !keeps_permissions(span, index)))
       continue;
@@ -180,19 +191,25 @@ void CoarseVerifier::add(size_t index, tap::Tally tally, Nanos offset, Nanos err
       tally.ties.empty() ? recover::InnerNames()
                          : recover::inner_names(tally.ties, source.id.point % 2 == 0, code_, tally.names);
   auto next_inner = inner.begin();
+  auto alike = tally.envelopes.begin();
   for (uint32_t first = 0; const tap::Tally::Stretch& listed : tally.stretches) {
     if (listed.packets == 0) continue;
     Stretch& stretch = source.waiting.emplace_back(Stretch{place(listed.first, listed.last)});
-    const auto names = std::span(tally.names).subspan(first, listed.packets);
-    first += listed.packets;
-    stretch.names.assign(names.begin(), names.end());
+    stretch.routed = tally.routed;
+    stretch.packets.names.reserve(listed.packets);
     if (!tally.ties.empty()) stretch.inner.emplace();
-    for (; next_inner != inner.end() && next_inner->first < first; ++next_inner)
-      stretch.inner->push_back(next_inner->second);
+    for (const uint32_t end = first + listed.packets; first < end;) {
+      const uint32_t packets = std::min(alike->packets, end - first);
+      stretch.packets.add(std::span(tally.names).subspan(first, packets), *alike);
+      first += packets;
+      for (; next_inner != inner.end() && next_inner->first < first; ++next_inner)
+        stretch.inner->add({&next_inner->second, 1}, *alike);
+      if ((alike->packets -= packets) == 0) ++alike;
+    }
     // The limits allow for no wider time, nor for one that the count has passed.
     if (stretch.time.hi - stretch.time.lo + 2 * kCountEvery > kWidestTime || stretch.time.lo <= now_)
       add_gap(source, {stretch.time.lo, std::max(stretch.time.hi, now_)});
-    source.names_waiting += names.size();
+    source.names_waiting += stretch.packets.weight();
     busiest_second_ =
         std::max(busiest_second_, source.packets_by_second[stretch.time.hi / kSecond] += listed.packets);
   }
@@ -330,15 +347,9 @@ size_t CoarseVerifier::step() {
   for (Source& source : sources_) {
     for (; source.entered > 0 && source.waiting.front().time.hi <= now_; --source.entered) {
       const Stretch& stretch = source.waiting.front();
-      const bool leaves_function = source.id.point % 2 == 0 && stretch.inner;
-      for_each_hop(source, kBefore, [&](Hop& hop) {
-        if (!hop.transit) return;
-        hop.transit->leave(leaves_function ? *stretch.inner : stretch.names, stretch.time,
-                           hop.injections.meet(stretch.time.lo, now_), deeds_);
-        weigh(source.id.point - 1);
-      });
-      names += stretch.names.size();
-      source.names_waiting -= stretch.names.size();
+      if (source.id.point > 0) leave(source, stretch);
+      names += stretch.packets.names.size();
+      source.names_waiting -= stretch.packets.weight();
       source.waiting.pop_front();
     }
   }
@@ -346,21 +357,37 @@ size_t CoarseVerifier::step() {
 }
 
 void CoarseVerifier::enter(const Source& source, const Stretch& stretch) {
-  const auto give = [&](uint32_t hops, std::span<const uint64_t> names) {
+  const auto give = [&](uint32_t hops, const Tallied& packets) {
     for (; hops != 0; hops &= hops - 1) {
       Hop& hop = hops_[std::countr_zero(hops)];
-      if (hop.transit) excuse_entries(hop, stretch.time, hop.transit->enter(names, stretch.time));
+      if (!hop.transit) continue;
+      const auto& [names, states] = hop.envelopes.read(packets, source.id, read_);
+      excuse_entries(hop, stretch.time, hop.transit->enter(names, stretch.time, states));
     }
   };
   if (!steering_ || source.id.point % 2 == 1)
     return give(hops_after(source, 0),
-                source.id.point % 2 == 1 && stretch.inner ? *stretch.inner : stretch.names);
-  std::array<std::vector<uint64_t>, size_t{2} * kBackMark> by_marks;
-  for (const uint64_t name : stretch.names)
-    by_marks[name >> Transit::kNoteAt & source.wanted.marks].push_back(name);
-  for (size_t marks = 0; marks < by_marks.size(); ++marks) {
-    if (!by_marks[marks].empty()) give(hops_after(source, marks), by_marks[marks]);
+                source.id.point % 2 == 1 && stretch.inner ? *stretch.inner : stretch.packets);
+  std::array<Tallied, size_t{2} * kBackMark> by_marks;
+  for (std::span names(stretch.packets.names); const tap::Tally::Alike& alike : stretch.packets.envelopes) {
+    by_marks[steering_->marks_in(alike.envelope)].add(names.first(alike.packets), alike);
+    names = names.subspan(alike.packets);
   }
+  for (size_t marks = 0; marks < by_marks.size(); ++marks) {
+    if (!by_marks[marks].names.empty()) give(hops_after(source, marks), by_marks[marks]);
+  }
+}
+
+void CoarseVerifier::leave(const Source& source, const Stretch& stretch) {
+  Hop& hop = hops_[source.id.point - 1];
+  if (!hop.transit) return;
+  const bool leaves_function = source.id.point % 2 == 0 && stretch.inner;
+  const auto& [names, states] =
+      hop.envelopes.read(leaves_function ? *stretch.inner : stretch.packets, source.id, read_);
+  hop.transit->leave(
+      names, stretch.time, hop.injections.meet(stretch.time.lo, now_), deeds_, states,
+      [&](uint64_t entered, uint64_t left) { return hop.envelopes.allows(entered, left, stretch.routed); });
+  weigh(source.id.point - 1);
 }
 
 // Takes the hop's allowances off `deeds_`.

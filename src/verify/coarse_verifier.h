@@ -8,6 +8,7 @@
 #include "tap/pull.h"
 #include "verify/allowances.h"
 #include "verify/checkpoint.h"
+#include "verify/coarse_envelopes.h"
 #include "verify/layout.h"
 #include "verify/limits.h"
 #include "verify/recover/gaps.h"
@@ -70,8 +71,9 @@ class CoarseVerifier {
   // Packets of one log, on their way into the count.
   struct Stretch {
     Time time;
-    std::vector<uint64_t> names;
-    std::optional<std::vector<uint64_t>> inner;  // Their names inside the tap's function, if those differ.
+    Tallied packets;
+    std::optional<Tallied> inner;  // With their names inside the tap's function, if those differ.
+    std::vector<tap::RoutedHeader> routed;
   };
 
   struct Source {
@@ -89,6 +91,7 @@ class CoarseVerifier {
   };
 
   struct Hop {
+    EnvelopeRule envelopes;
     std::optional<decide::Transit> transit;  // None if it is not counted.
     Nanos kept = 0;                          // As in its rules.
     bool recuts = false;
@@ -115,6 +118,7 @@ class CoarseVerifier {
   void follow_function(size_t index, const decide::Core* core);
   size_t step();
   void enter(const Source& source, const Stretch& stretch);
+  void leave(const Source& source, const Stretch& stretch);
   void weigh(size_t index);
   void tell(const Found& found, int64_t still_owed, Stray& stray);
   Finding finding_of(const Found& found) const;
@@ -132,6 +136,7 @@ class CoarseVerifier {
   std::vector<Hop> hops_;
   std::vector<Deeds> deeds_;  // Of one hop, until they are weighed.
   std::vector<Found> found_;
+  EnvelopeRule::Packets read_;  // Only kept for its memory.
   Nanos now_ = kLongAgo;
   Nanos doubt_until_ = kLongAgo;
   Nanos told_until_ = kLongAgo;  // The injections before this may have been told.

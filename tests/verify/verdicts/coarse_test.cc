@@ -241,17 +241,21 @@ TEST(CoarseFunctions, N5406_OneThatLetsBlockedPacketsGoAsTheCountBeginsIsNotAccu
   EXPECT_THAT(told_of_firewall(chain, deal), IsEmpty());
 }
 
-TEST_F(Coarse, Open_N5407_TellsAChangedEnvelope) {
+TEST_F(Coarse, N5407_TellsAChangedEnvelope) {
   begin_counting();
-  chain_.play = [&, chosen = sent_](size_t hop, Datagram datagram) {
-    if (hop != 4 || PlayedChain::serial(datagram) != chosen) return false;
-    alter_envelope(datagram, 1);
+  send(kSecond);
+  chain_.play = [&, first = sent_](size_t hop, Datagram datagram) {
+    const uint32_t nth = PlayedChain::serial(datagram) - first;
+    if (hop % 2 == 1 || nth >= 12 || nth / 3 != hop / 2) return false;
+    alter_envelope(datagram, nth % 3);
     chain_.deliver(hop, datagram);
     return true;
   };
   send(13 * kSecond);
-  const PlayedChain::Counts told = chain_.findings();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(told.empty()), "");
+  PlayedChain::Counts done;
+  for (const std::string link : {"tagger>firewall", "firewall>ids", "ids>dpi", "dpi>exit"})
+    done["drop " + link] = done["sequel inject " + link] = 3;
+  EXPECT_EQ(chain_.findings(), done);
 }
 
 TEST(CoarseFunctions, Open_N5100_OneThatMayDropIsToldOfItsInjectionInASecondSpell) {
