@@ -55,7 +55,7 @@ Each row is one run, with two spells. The verifier's CPU was not measured.
 
 ## What is left
 
-[N5100](bugs/N5100-count-forgets-what-a-function-blocked.md). And a core after a count may take its first injection for one that the count has told, if the same hop made both within a run's time. Listing names would mend that.
+[Envelopes and old packets](counting-envelopes-and-old-packets.md) came later. [N5700](bugs/N5700-count-just-after-new-key.md) is open. And a core after a count may take its first injection for one that the count has told, if the same hop made both within a run's time. Listing names would mend that.
 
 ## Memory
 

@@ -18,7 +18,7 @@ A reviewer (a model) that had written none of these fixes read each, and tried i
 | N5200 | Sound where packets are judged in full; N5450 is a limit | [N5405](bugs/N5405-note-without-replicas.md) |
 
 Two throwaway tests found N5405 and N5406. Each drew a deed, a crash of a tap or the verifier, and a new key at random times, and asked only that no honest hop be accused. The authors' tests had had one of those at a time.
-In the count's, 5 of 300 runs with a new key and no tap's fault told only 54 to 61 of 65 injections. That was not traced. It may be the shadow of a count that the key cuts short.
+In the count's, 5 of 300 runs with a new key and no tap's fault told only 54 to 61 of 65 injections. Another model traced that: [N5700](bugs/N5700-count-just-after-new-key.md).
 
 A run on nine machines gave [N5400](bugs/N5400-vanished-packet-has-one-slip.md), where the checker was wrong. Its chains that had no verdict for 42 s fit a dead witness, for which the manual says that readers are behind.
 
@@ -44,3 +44,19 @@ The reviewer changed these itself. Two `KernelEntryTapTest`s now pull once befor
 The lab allows a vanished packet of a spread chain one drop at each hop, where it allowed one in all.
 
 The new tests of N4607, N4663, N4605, K83, N1391, N2323 and N4150 were not run again with their fixes taken out.
+
+## A second look
+
+Another developer (a model), which had written none of it, read the reviewer's test changes and the count's two memory commits.
+
+| Change | Verdict |
+|---|---|
+| The two `KernelEntryTapTest`s | As strict. They keep every assertion, and their wait now has an end. |
+| N2323's and N5450's | Stricter. They ask for the exact findings, where any failure would do before. |
+| One drop at each hop of a spread chain | Looser, and rightly: `APacketThatWasHeldTooLong.N5400_*` has two true drops of one packet. In a spread run, one loss that is told at two hops now passes. Runs on one machine still catch that. |
+| Drops told by number (f8a29fe1) | Sound. Every exit pays, and an honest packet leaves after it enters and within the limit. So the unnamed entries that are due never outnumber the exits since the hop last had none. An unlogged exit leaves one over, and its lapse has one allowance, whose time the debt's meets. |
+| Names in an answer, and logs that wait (f8a29fe1) | Sound. An answer that is cut short is complete only up to its first unread run. |
+| Fewer places (463084e2) | Sound. The reported place is never dropped, and a coarser one only makes the next count begin earlier. |
+| The least room (463084e2) | It took twice what its comment said, since a table doubles at 1,680 entries. It is now 1,640. |
+
+`AnyLink` and `CoarseHistories` pass with ample memory, so only `CoarseTransit.WithTooLittleRoom*` tries drops by number on an honest link, and it has no lapses.

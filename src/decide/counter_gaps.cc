@@ -26,6 +26,7 @@ void Counter::add_entry_gap(const Gap& gap, Tick& tick) {
   note_gap(gap, false, gap.to + kStallLimit, tick);
   lane_of(gap.source).shadow.add(gap);
   unlogged_.add(gap);
+  if (gap.count != Gap::kUnbounded) extend(missed_until_, gap.to + kBlockedKept);
   // Nobody knows what a function had blocked before its chain was watched.
   if (gap.forgot || (gap.is_start && rules_.may_drop)) forget(gap);
 }

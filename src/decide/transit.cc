@@ -98,11 +98,14 @@ void Transit::leave(std::span<const uint64_t> names, Time time, bool in_shadow, 
     if (const auto oldest = inside_.find(name); oldest != inside_.end() && fits(oldest->second.state)) {
       if (!take_copy(name, oldest->second)) inside_.erase(oldest);
       if (recalls && (in_shadow || recalled_.may_have(name))) recalled_.add(name);
-    } else if (!rules_.may_send && !(recalls && recalled_.may_have(name))) {
+    } else if (const bool is_unentered = (state & kUnentered) != 0;
+               !rules_.may_send && (is_unentered || !recalls || !recalled_.may_have(name))) {
       const auto note = static_cast<uint8_t>(names[index] >> kNoteAt);
-      const auto same =
-          std::ranges::find(out.begin() + static_cast<ptrdiff_t>(first_deeds), out.end(), note, &Deeds::note);
-      ++(same != out.end() ? *same : out.emplace_back(Deeds{Kind::kInject, note, 0, time})).packets;
+      const auto same = std::find_if(
+          out.begin() + static_cast<ptrdiff_t>(first_deeds), out.end(),
+          [&](const Deeds& each) { return each.note == note && each.are_unentered == is_unentered; });
+      ++(same != out.end() ? *same : out.emplace_back(Deeds{Kind::kInject, note, 0, time, is_unentered}))
+            .packets;
     }
   }
 }

@@ -7,8 +7,8 @@
 #include <span>
 #include <vector>
 
+#include "base/recent_names.h"
 #include "base/verdict.h"
-#include "decide/recent_names.h"
 
 namespace cw::decide {
 
@@ -24,7 +24,7 @@ class Transit {
   static constexpr uint64_t kNameMask = (uint64_t{1} << kNoteAt) - 1;
 
   static constexpr size_t kMostInside = 1'500'000;  // They take 49 MB.
-  static constexpr size_t kLeastInside = 1'680;     // And these 48 kB.
+  static constexpr size_t kLeastInside = 1'640;     // And these 48 kB. A few more would double that.
 
   // What an entry may take: in a table that has just doubled, beside the old one, and in the filter.
   static constexpr size_t kBytesAnEntry = 104;
@@ -49,10 +49,14 @@ class Transit {
     uint8_t note = 0;
     int64_t packets = 0;
     Time time;
+    bool are_unentered = false;
   };
 
-  // A packet may have a state, which is the caller's but for its top bit. An exit takes an entry in another
-  // state only if this says so. Copies that are inside together in different states fit any exit.
+  // In an exit's state: it is known to be none that the hop has held for long, whatever is recalled.
+  static constexpr uint64_t kUnentered = uint64_t{1} << 62;
+
+  // A packet may have a state, which is the caller's but for its top two bits. An exit takes an entry in
+  // another state only if this says so. Copies that are inside together in different states fit any exit.
   using Allows = std::function<bool(uint64_t entered, uint64_t left)>;
 
   explicit Transit(const Rules& rules) : rules_(rules), recalled_(rules.kept, rules.most_inside) {}

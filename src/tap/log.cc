@@ -111,6 +111,7 @@ void Log::summarize(const PackedPackets& packets) {
     open_.envelopes = packets.sum([](const Sighting& each) { return witness_term(each); }) & kSumMask;
     open_.unhealthy = open_.unhealthy_sum = 0;
     if (key_.side == Side::kIn) open_.header = packets.shared_header();
+    std::ranges::sort(open_.unentered);
     if (!open_.ties.empty()) open_.ties.rank(packets.digests());
     open_.first = floor_to(open_.first, kMillisecond);
     open_.last = ceil_to(open_.last, kMillisecond);

@@ -51,6 +51,11 @@ class alignas(kCacheLine) Log {
   // Witness: lists the packet just added as absent.
   void mark_absent(const Sighting& sighting);
 
+  // Witness: lists the packet just added in Run::unentered.
+  void mark_unentered(Digest packet) {
+    if (open_.unentered.empty() || open_.unentered.back() != packet) open_.unentered.push_back(packet);
+  }
+
   // Witness: the packet just added has this tie.
   void tie(const Edit& edit) { open_.ties.add(open_.count - 1, edit); }
 

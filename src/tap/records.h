@@ -180,14 +180,17 @@ struct Run {
   Manifest manifest;                 // Tagger only.
   std::vector<Sighting> sightings;   // Exit only.
 
+  // Witness, kOut only, rising. These left a function that may drop, and are surely none that it had held.
+  std::vector<Digest> unentered;
+
   bool operator==(const Run&) const = default;
 };
 
 // What a run takes in memory, and at most on the wire, in units of about one sighting.
 inline size_t weight_of(const Run& run) {
   const Manifest& manifest = run.manifest;
-  return 8 + run.sightings.size() + run.absent.size() + 2 * run.ties.size() + 2 * run.aliases.size() +
-         2 * run.routed.size() + 2 * manifest.opened.size() +
+  return 8 + run.sightings.size() + run.unentered.size() + run.absent.size() + 2 * run.ties.size() +
+         2 * run.aliases.size() + 2 * run.routed.size() + 2 * manifest.opened.size() +
          (manifest.arrivals ? manifest.arrivals->cells.size() / 4 : 0) +
          (manifest.round ? manifest.round->blocks.size() + manifest.round->guests.size() : 0);
 }

@@ -34,6 +34,7 @@ enum RunFlag : uint32_t {
   kHasService = 1 << 20,
   kHasWaits = 1 << 21,
   kHasRouted = 1 << 22,
+  kHasUnentered = 1 << 23,
 };
 
 constexpr size_t kMarkerBytes = 3;
@@ -75,7 +76,7 @@ uint32_t flags_of(const Run& run) {
          flag(run.manifest.round && run.manifest.round->pool_service != 0, kHasService) |
          flag(run.manifest.round && has_waits(*run.manifest.round), kHasWaits) |
          flag(run.link_talk != 0, kHasLinkTalk) | flag(!run.aliases.empty(), kHasAliases) |
-         flag(!run.routed.empty(), kHasRouted) |
+         flag(!run.routed.empty(), kHasRouted) | flag(!run.unentered.empty(), kHasUnentered) |
          flag(run.manifest.round && std::ranges::any_of(run.manifest.round->blocks, &Closed::mixed),
               kHasMixed);
 }
@@ -358,6 +359,18 @@ std::vector<RoutedHeader> read_routed(Reader& in, uint32_t run_count) {
   return headers;
 }
 
+void write_unentered(Writer& out, const std::vector<Digest>& packets) {
+  out.varint(packets.size());
+  for (const Digest packet : packets) out.fixed(packet, kDigestBytes);
+}
+
+std::vector<Digest> read_unentered(Reader& in, uint32_t run_count) {
+  std::vector<Digest> packets(read_length(in, run_count));
+  for (Digest& packet : packets) packet = in.fixed(kDigestBytes);
+  if (!std::ranges::is_sorted(packets)) in.fail();
+  return packets;
+}
+
 }  // namespace
 
 void RunCodec::write(Writer& out, const Run& run) {
@@ -389,6 +402,7 @@ void RunCodec::write(Writer& out, const Run& run) {
   if (flags & kHasLinkTalk) out.varint(run.link_talk);
   if (flags & kHasAliases) write_aliases(out, run.aliases);
   if (flags & kHasRouted) write_routed(out, run.routed);
+  if (flags & kHasUnentered) write_unentered(out, run.unentered);
   if (flags & kHasSightings) write_sightings(out, run);
 }
 
@@ -430,6 +444,7 @@ Run RunCodec::read(Reader& in) {
   if (flags & kHasLinkTalk) run.link_talk = in.varint();
   if (flags & kHasAliases) run.aliases = read_aliases(in, run.count);
   if (flags & kHasRouted) run.routed = read_routed(in, run.count);
+  if (flags & kHasUnentered) run.unentered = read_unentered(in, run.count);
   if (flags & kHasSightings) read_sightings(in, run);
   const auto has_lane = [](const Opened& opened) { return opened.own_lane.has_value(); };
   if (!legacy_ && ((flags & kHasRecalled) != 0 || std::ranges::any_of(run.manifest.opened, has_lane)))

@@ -1,5 +1,7 @@
 #include "tap/tally.h"
 
+#include <algorithm>
+
 #include "tap/run_codec.h"
 #include "tap/steering.h"
 
@@ -13,7 +15,8 @@ enum TallyFlag : uint8_t { kIsEvicted = 1, kIsTied = 2 };
 
 void write_envelopes(Writer& out, const Tally& tally) {
   for (Envelope last = 0; const Tally::Alike& alike : tally.envelopes) {
-    out.varint(uint64_t{alike.packets} << 2 | static_cast<uint8_t>(alike.health));
+    out.varint(uint64_t{alike.packets} << 3 | (alike.is_unentered ? 4 : 0) |
+               static_cast<uint8_t>(alike.health));
     out.varint(alike.envelope ^ std::exchange(last, alike.envelope));
   }
   out.varint(tally.routed.size());
@@ -27,10 +30,11 @@ void read_envelopes(Reader& in, Tally& tally) {
   Envelope last = 0;
   for (size_t left = tally.names.size(); left > 0 && in.ok();) {
     const uint64_t head = in.varint();
-    const uint64_t packets = head >> 2;
+    const uint64_t packets = head >> 3;
     last ^= in.varint();
     if (packets == 0 || packets > left || last >> 8 * kEnvelopeBytes != 0) return in.fail();
-    tally.envelopes.push_back({static_cast<uint32_t>(packets), static_cast<Health>(head & 3), last});
+    tally.envelopes.push_back(
+        {static_cast<uint32_t>(packets), static_cast<Health>(head & 3), (head & 4) != 0, last});
     left -= packets;
   }
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
@@ -60,7 +64,8 @@ Tally Tally::of(Run run, const PackedPackets& packets, Tallying wanted) {
     ++open.packets;
     open.last = packet.time;
     tally.names[index] = packet.digest | (packet.envelope >> Steering::kMarksAt & wanted.marks) << kMarksAt;
-    Alike{1, packet.health, packet.envelope}.add_to(tally.envelopes);
+    Alike{1, packet.health, std::ranges::binary_search(run.unentered, packet.digest), packet.envelope}.add_to(
+        tally.envelopes);
   }
   tally.stretches.push_back(open);
   return tally;

@@ -35,13 +35,15 @@ struct Tally {
   // Consecutive packets with one envelope.
   struct Alike {
     void add_to(std::vector<Alike>& list) const {
-      if (list.empty() || list.back().envelope != envelope || list.back().health != health)
+      if (list.empty() || list.back().envelope != envelope || list.back().health != health ||
+          list.back().is_unentered != is_unentered)
         return list.push_back(*this);
       list.back().packets += packets;
     }
 
     uint32_t packets = 0;
     Health health = Health::kHealthy;
+    bool is_unentered = false;  // As in the run.
     Envelope envelope = 0;
 
     bool operator==(const Alike&) const = default;

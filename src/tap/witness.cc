@@ -31,6 +31,7 @@ Witness::Witness(Logs& logs, const Settings& settings, Nanos since, Knowledge& k
                                                 std::move(tables));
   for (auto& [permission, until] : known_.holds_until)
     until = (settings.allowed & permission) != 0 ? kForever : std::min(until, since + kLongestHold);
+  take_old_names(since);
   if (!settings.may_drop) return;
   out_.on_pull([this](Nanos through) {
     cutter_.note_pull(through);
@@ -38,10 +39,27 @@ Witness::Witness(Logs& logs, const Settings& settings, Nanos since, Knowledge& k
   });
   lister_.emplace(in_, [this](const Sighting& absent) {
     cutter_.note_absent(absent.time);
+    if (old_names_) old_names_->add(absent.digest, absent.time);
     if (needs_ties() || settings_.may_send) return;
     absent_.expire(absent.time);
     absent_.add(absent.digest, absent.time);
   });
+}
+
+void Witness::take_old_names(Nanos since) {
+  const auto earlier = known_.old_names.extract(settings_.leg);
+  if (!settings_.may_drop || settings_.may_send) return;
+  if (earlier) {
+    const auto& [names, before] = earlier.mapped();
+    const bool has_new_key = before.key != settings_.key;
+    if (before.print == settings_.print && (!has_new_key || before.key == settings_.former_key))
+      old_names_ = names;
+    if (has_new_key) names->change_key(since);
+  }
+  if (!old_names_)
+    old_names_ =
+        std::make_shared<OldNames>(logs_.lapses(), settings_.chain, settings_.follows ? since : kLongAgo);
+  known_.old_names.try_emplace(settings_.leg, old_names_, settings_);
 }
 
 Witness::~Witness() {
@@ -125,7 +143,7 @@ void Witness::leave(Bytes frame, const packet::Digested& packet, Nanos time, uin
       [[unlikely]] {
     leave_with_care(frame, packet, time, flags);
   } else {
-    tick_off(packet.digest, time);
+    tick_off(packet.digest, packet, time);
   }
   known_.has_passed = true;
   if (!lister_) return;
@@ -150,7 +168,12 @@ void Witness::leave_with_care(Bytes frame, const packet::Digested& packet, Nanos
   } else if (packet.has_trailer) {
     weigh_trailer(frame, allowed, tied, time);
   }
-  for (const Digest digest : tied.entered) tick_off(digest, time);
+  for (const Digest digest : tied.entered) tick_off(digest, packet, time);
+  // Its ties have found what it was, and that it may not leave so.
+  if (old_names_ && tied.entered.empty() &&
+      std::ranges::count(tied.edits, TieKind::kRefused, &Edit::kind) > 0 &&
+      !old_names_->leave(packet.digest, packet, time, true))
+    out_.mark_unentered(packet.digest);
   for (const Edit& edit : tied.edits) out_.tie(edit);
   const bool may_retag = (allowed & kRetag) != 0;
   if (!keeps_vlans(frame, packet.tag, may_retag, tied, time) || !(may_retag || keeps_flags(flags, tied)) ||
@@ -220,9 +243,16 @@ void Witness::weigh_trailer(Bytes frame, Permissions allowed, Tied& tied, Nanos 
   tied.edits.resize(1);
 }
 
-void Witness::tick_off(Digest entered, Nanos time) {
+void Witness::tick_off(Digest entered, const packet::Digested& left, Nanos time) {
   if (lister_) {
-    if (!lister_->leave(entered, time) && !absent_.take(entered)) suspect(time);
+    if (lister_->leave(entered, time)) [[likely]] {
+      if (old_names_) old_names_->leave(entered, left, time, false);
+      return;
+    }
+    if (!absent_.take(entered)) suspect(time);
+    if (!old_names_) return;
+    lister_->log_due(time);  // It may have overlooked a copy that is overdue.
+    if (!old_names_->leave(entered, left, time, true)) out_.mark_unentered(left.digest);
     return;
   }
   inside_sum_ -= entered;

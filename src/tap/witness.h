@@ -3,6 +3,7 @@
 #include "tap/absence_lister.h"
 #include "tap/flags_watch.h"
 #include "tap/logs.h"
+#include "tap/old_names.h"
 #include "tap/recent_extras.h"
 #include "tap/run_cutter.h"
 #include "tap/vlan_watch.h"
@@ -29,6 +30,8 @@ class Witness {
     Key key;               // The chain's.
     bool follows = false;  // The function may hold packets from before these logs.
     bool watches = false;  // What the tap misses reaches the function all the same.
+    std::optional<Key> former_key;
+    size_t print = 0;  // Of the chain's other settings, which say what it logs and how.
   };
 
   // What is known of the packets inside the function. Its legs share this, since an answer to a packet may
@@ -46,6 +49,8 @@ class Witness {
         {{kTrailer, kLongAgo}, {kLinkTalk, kLongAgo}, {kRetag, kLongAgo}}};
     uint64_t unlogged = 0;  // As many as the ties have been told of.
     Nanos suspected_until = kLongAgo;
+    // By leg, with the settings of their last witness. The next process begins without.
+    std::map<uint8_t, std::pair<std::shared_ptr<OldNames>, Settings>> old_names;
 
     // For the node's next process, as base/snapshot.h has it. That gives `ties` the chain's key.
     void keep(auto& snapshot) {
@@ -92,6 +97,7 @@ class Witness {
   bool tells_chatter(const packet::Digested& packet) const {
     return packet.chatter != packet::Chatter::kNone && !settings_.may_send;
   }
+  void take_old_names(Nanos since);
   RecentExtras& extras();
   bool watches_vlans(Bytes frame, Nanos time);
   bool keeps_vlans(Bytes frame, Tag tag, bool may_retag, const Tied& tied, Nanos time);
@@ -103,7 +109,7 @@ class Witness {
   void tell_ties_of_lapses();
   void tie_to_unselected(Bytes frame, const packet::Digested& packet, Tied& tied, Nanos time) const;
   void weigh_trailer(Bytes frame, Permissions allowed, Tied& tied, Nanos time);
-  void tick_off(Digest entered, Nanos time);
+  void tick_off(Digest entered, const packet::Digested& left, Nanos time);
   void suspect(Nanos time);
 
   Log& in_;
@@ -111,6 +117,7 @@ class Witness {
   Knowledge& known_;
   std::optional<AbsenceLister> lister_;  // If the function may drop.
   RunCutter cutter_;
+  std::shared_ptr<OldNames> old_names_;  // And if it may not send.
 
   // These only notice that something new has left a function without permissions. Unless it may drop, they
   // are the count and the sum of the digests that entered, less those that left.

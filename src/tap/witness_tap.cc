@@ -3,6 +3,20 @@
 #include "base/snapshot.h"
 
 namespace cw::tap {
+namespace {
+
+size_t print_without_keys(pb::Chain settings) {
+  settings.clear_version();
+  settings.clear_key();
+  settings.clear_former_key();
+  settings.clear_remembered();
+  settings.clear_changed_at();
+  settings.clear_made();
+  settings.clear_added_at();
+  return std::hash<std::string>()(settings.SerializeAsString());
+}
+
+}  // namespace
 
 struct WitnessTap::WitnessChain : Chain {
   WitnessChain(const pb::Chain& settings, const Key& key, std::span<const Witness::Settings> own, Logs& logs,
@@ -40,11 +54,14 @@ std::unique_ptr<Tap::Chain> WitnessTap::begin(const pb::Chain& settings, const K
                                               Nanos now) {
   const pb::Function& function = settings.functions(place.function);
   const bool watches = !place.points[0].empty();
+  const Result<Key> former = Key::from_bytes(settings.former_key());
+  const size_t print = print_without_keys(settings);
   std::vector<Witness::Settings> own;
   for (uint8_t index = 0; const Leg& leg : legs_of(settings)) {
     if (leg.function == place.function) {
       own.push_back({settings.id(), settings.version(), index, leg.may_drop, leg.may_send,
-                     permissions_of(function), key, had_a_log(settings) || watches, watches});
+                     permissions_of(function), key, had_a_log(settings) || watches, watches,
+                     former ? std::optional(*former) : std::nullopt, print});
     }
     ++index;
   }

@@ -40,7 +40,8 @@ const EnvelopeRule::Packets& EnvelopeRule::read(const Tallied& packets, decide::
     // The digest is keyed, so nobody can make up for it with an envelope.
     const uint64_t bound = (padded(alike.envelope) & in_name_) * kOdd & decide::Transit::kNameMask;
     const uint64_t state = (is_function_ ? 0 : alike.envelope) |
-                           uint64_t{static_cast<uint8_t>(alike.health)} << kHealthAt | unmarked;
+                           uint64_t{static_cast<uint8_t>(alike.health)} << kHealthAt | unmarked |
+                           (alike.is_unentered ? decide::Transit::kUnentered : 0);
     for (const size_t end = index + alike.packets; index < end; ++index) {
       out.names[index] = packets.names[index] ^ bound;
       out.states[index] = state;

@@ -293,7 +293,10 @@ void CoarseVerifier::follow_saved() {
     if (has_names && source.id.point % 2 == 1 && source.id.point < layout_.exit() &&
         shape_[source.id.point].rules.may_drop && before.hi < told_until_ - kClockError)
       continue;
-    for_each_hop(source, kAfter, [&](Hop& hop) { excuse_entries(hop, before, Allowances::kAny); });
+    for_each_hop(source, kAfter, [&](Hop& hop) {
+      hop.injections.add(kLongAgo, before.hi + hold_ + kWidestTime, Allowances::kAny);
+      hop.old_packets.add(kLongAgo, before.hi + hop.kept, Allowances::kAny);
+    });
   }
 }
 
@@ -311,7 +314,7 @@ void CoarseVerifier::follow_function(size_t index, const decide::Core* core) {
   }
   // The core no longer lists what came out before its present, and the count never saw that enter.
   if (shape_[index].rules.may_drop) any_until = std::max({any_until, core->troubled_until(), told_until_});
-  hop.injections.add(kLongAgo, any_until + kWidestTime, Allowances::kAny);
+  hop.old_packets.add(kLongAgo, any_until + kWidestTime, Allowances::kAny);
 }
 
 void CoarseVerifier::advance(Nanos through, Nanos doubt_until, size_t most) {
@@ -385,7 +388,9 @@ void CoarseVerifier::leave(const Source& source, const Stretch& stretch) {
   const auto& [names, states] =
       hop.envelopes.read(leaves_function ? *stretch.inner : stretch.packets, source.id, read_);
   hop.transit->leave(
-      names, stretch.time, hop.injections.meet(stretch.time.lo, now_), deeds_, states,
+      names, stretch.time,
+      hop.injections.meet(stretch.time.lo, now_) || hop.old_packets.meet(stretch.time.lo, now_), deeds_,
+      states,
       [&](uint64_t entered, uint64_t left) { return hop.envelopes.allows(entered, left, stretch.routed); });
   weigh(source.id.point - 1);
 }
@@ -400,6 +405,7 @@ void CoarseVerifier::weigh(size_t index) {
       return congested;
     };
     deeds.note &= sources_.front().wanted.marks;
+    if (deeds.kind == Kind::kInject && !deeds.are_unentered) take(hop.old_packets);
     if (deeds.kind == Kind::kInject) take(hop.told_injections);
     const int64_t congested = take(deeds.kind == Kind::kDrop ? hop.drops : hop.injections);
     if (deeds.packets > 0) found_.push_back({index, deeds, congested});
@@ -443,6 +449,9 @@ void CoarseVerifier::tell(const Found& found, int64_t still_owed, Stray& stray) 
   };
   told_drops_.add(ToldDrops::key_of(found.hop, deeds.kind), deeds.time.hi, packets);
   told_ahead_.add_ahead(found.hop, deeds.kind, deeds.time.hi, packets);
+  // A core may take it for the altered form of a packet that was blocked.
+  if (shape_[found.hop].rules.may_drop)
+    told_ahead_.add_ahead(found.hop, Kind::kModify, deeds.time.hi, packets);
   if (now_ > paired_at_ + 2 * hold_) unpaired_drops_ = 0;
   if (deeds.kind == Kind::kDrop) {
     unpaired_drops_ += packets;

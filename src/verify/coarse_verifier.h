@@ -95,8 +95,9 @@ class CoarseVerifier {
     std::optional<decide::Transit> transit;  // None if it is not counted.
     Nanos kept = 0;                          // As in its rules.
     bool recuts = false;
-    Allowances drops;       // By the times of entry.
-    Allowances injections;  // For the packets that entered unlogged, so these make a shadow.
+    Allowances drops;        // By the times of entry.
+    Allowances injections;   // For the packets that entered unlogged, so these make a shadow.
+    Allowances old_packets;  // Likewise for those from before its logs, unless a witness rules that out.
     Allowances told_injections;
   };
 

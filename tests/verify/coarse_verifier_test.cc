@@ -250,7 +250,7 @@ TEST(CoarseTransit, WithTooLittleRoomItTellsNoMoreThanWasDroppedAndNoLater) {
 
 TEST(CoarseTransit, ItsFilterKeepsEachNameAndMistakesFewOthers) {
   for (const auto& [names, most] : {std::pair{1000, 2e-5}, {100'000, 1e-3}, {3'000'000, 2e-2}}) {
-    decide::RecentNames recent(kSecond);
+    RecentNames recent(kSecond);
     recent.advance(0);
     std::mt19937_64 random(1);
     for (int each = 0; each < names; ++each) recent.add(random() & kDigestMask);

@@ -108,7 +108,7 @@ bool Recovery::can_be_brief(const Source& source, Rebuilder::Result result) cons
   const Nanos last = run.details.empty() ? summary.last : run.details.back().sighting.time;
   return result != Rebuilder::Result::kLost && summary.count > 0 && !steering_ && !options_.bounds_of &&
          source.keys[run.id.life].own == renamer_.key() && summary.aliases.empty() &&
-         source.log.stalls.end_of_those_begun_by(whole.hi) <= whole.lo &&
+         summary.unentered.empty() && source.log.stalls.end_of_those_begun_by(whole.hi) <= whole.lo &&
          (run.id != source.first_new || source.sightings_had == 0) &&
          (summary.ties.empty() || (source.id.point % 2 == 0 && are_simple(summary.ties))) &&
          is_at_seam(first) == is_at_seam(last) && last - first <= UINT32_MAX &&
@@ -176,6 +176,8 @@ void Recovery::sight(Source& source, Rebuilder::Result result) {
   }
   sightings.assign(traces.size(), {{}, whole.lo, whole.hi});
   for (size_t index = 0; index < traces.size(); ++index) describe(traces[index], sightings[index]);
+  for (size_t index = 0; !run.summary.unentered.empty() && index < traces.size(); ++index)
+    sightings[index].is_unentered = std::ranges::binary_search(run.summary.unentered, traces[index].digest);
   if (result == Rebuilder::Result::kFetched) {
     const std::span<const Bounds> own = own_bounds(source);
     for (size_t index = 0; index < traces.size(); ++index) {

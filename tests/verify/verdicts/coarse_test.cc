@@ -258,9 +258,111 @@ TEST_F(Coarse, N5407_TellsAChangedEnvelope) {
   EXPECT_EQ(chain_.findings(), done);
 }
 
-TEST(CoarseFunctions, Open_N5100_OneThatMayDropIsToldOfItsInjectionInASecondSpell) {
-  const PlayedChain::Counts told = told_of_blocking_firewall(48'000, 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(told, ElementsAre(Pair("inject firewall", 1))), "");
+TEST(CoarseFunctions, N5100_OneThatMayDropIsToldOfItsInjectionInASecondSpell) {
+  EXPECT_THAT(told_of_blocking_firewall(48'000, 2), ElementsAre(Pair("inject firewall", 1)));
+}
+
+TEST(CoarseFunctions, N5100_OneThatMayDropIsToldOfItsInjectionAfterASpell) {
+  // A core takes it for the altered form of the packet that was blocked at that moment.
+  EXPECT_THAT(told_of_blocking_firewall(40'000, 1), ElementsAre(Pair("modify firewall", 1)));
+}
+
+// The firewall blocks some packets, and lets some of those go within 28 s. A tenth of the packets are copies,
+// and one stream of them passes with a long, even delay. From 45 s on the chain is given up three times.
+class LateFirewall : public testing::TestWithParam<int> {
+ protected:
+  LateFirewall()
+      : chain_(GetParam(), translates_ ? std::vector<std::string>{"nat"} : std::vector<std::string>{},
+               [&](pb::Chain& settings) {
+                 if (!is_watched_) return;
+                 settings.mutable_functions(0)->mutable_witness()->add_points("in:tx");
+                 settings.mutable_functions(0)->mutable_witness()->add_points("out:rx");
+               }) {
+    const Nanos stream_delay = dice_.between(1, 200) * 100 * kMillisecond;
+    chain_.play = [this, stream_delay](size_t hop, const Datagram& datagram) {
+      if (hop != PlayedChain::kFirewall) return false;
+      const uint32_t serial = PlayedChain::serial(datagram);
+      const bool is_blocked = serial != 0 && dice_.chance(0.05);
+      const Nanos delay = serial == 0  ? stream_delay
+                          : is_blocked ? dice_.between(0, 28 * kSecond)
+                                       : PlayedChain::kHopTime;
+      if (!is_blocked || dice_.chance(0.3)) chain_.deliver(hop, PlayedChain::packet(serial, port()), delay);
+      return true;
+    };
+    for (Nanos time = 45 * kSecond; time < 90 * kSecond; time += 15 * kSecond)
+      chain_.world.after(time + dice_.between(0, 5 * kSecond), [this] { give_up(*chain_.verifier); });
+  }
+
+  uint16_t port() const { return translates_ ? 20001 : 20000; }
+
+  void add_troubles() {
+    for (int trouble = 0; trouble < 2; ++trouble) {
+      chain_.world.after(dice_.between(0, 80 * kSecond), [this, kind = dice_.below(6)] {
+        if (kind == 0) chain_.rotate_key(random_);
+        if (kind == 1) chain_.publish(random_);
+        if (kind == 2) chain_.verifier->restart();
+        if (kind == 3) chain_.tap(1).restart();
+        if (kind >= 4) chain_.misses = [left = dice_.between(1, 500)]() mutable { return left-- > 0; };
+      });
+    }
+  }
+
+  PlayedChain::Counts told() {
+    const uint32_t stream_ends = dice_.between(10'000, 20'000);
+    chain_.send(
+        [&](uint32_t nth) {
+          return PlayedChain::packet(nth % 20 == 0 && nth < stream_ends ? 0
+                                     : nth % 20 == 1                    ? 1 + dice_.below(100)
+                                                                        : 1000 + nth);
+        },
+        5 * kMillisecond, 105 * kSecond);
+    chain_.findings();
+    return told_in(chain_.saved().verdicts);
+  }
+
+  sim::Dice dice_{static_cast<uint64_t>(GetParam())};
+  Random random_{static_cast<uint64_t>(GetParam())};
+  bool translates_ = GetParam() % 3 == 0;
+  bool is_watched_ = GetParam() % 2 == 0;
+  PlayedChain chain_;
+};
+INSTANTIATE_TEST_SUITE_P(, LateFirewall, testing::Range(1, 25));
+
+TEST_P(LateFirewall, N5100_IsToldOfEachInjectionAroundCounts) {
+  constexpr uint32_t kInjections = 60;
+  for (uint32_t nth = 0; nth < kInjections; ++nth)
+    chain_.deliver(PlayedChain::kFirewall, PlayedChain::packet(1'000'000 + nth, 7), (40 + nth) * kSecond);
+  if (GetParam() % 4 < 2) chain_.world.after(37 * kSecond, [this] { chain_.rotate_key(random_); });
+  // One may be taken for the altered form of a packet that was blocked.
+  PlayedChain::Counts found = told();
+  EXPECT_EQ(found["inject firewall"] + found["modify firewall"], kInjections);
+  EXPECT_EQ(found.size(), 2);
+}
+
+TEST_P(LateFirewall, N5100_IsNotAccusedAmidTroubles) {
+  add_troubles();
+  EXPECT_THAT(told(), IsEmpty());
+}
+
+class LateNat : public LateFirewall {};
+INSTANTIATE_TEST_SUITE_P(, LateNat, testing::Values(54));
+
+TEST_P(LateNat, Open_N5702_IsNotAccusedOfWhatItsWitnessMissed) {
+  add_troubles();
+  const PlayedChain::Counts found = told();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, IsEmpty()), "firewall");
+}
+
+TEST_F(Coarse, Open_N5700_TellsTheInjectionsJustAfterANewKey) {
+  Random random(1);
+  chain_.world.after(11'700 * kMillisecond, [&] { chain_.rotate_key(random); });
+  chain_.world.after(12 * kSecond, [&] { give_up(*chain_.verifier); });
+  for (uint32_t nth = 0; nth < 65; ++nth) {
+    chain_.deliver(4, PlayedChain::packet(1'000'000 + nth));
+    send(400 * kMillisecond, 2 * kMillisecond);
+  }
+  const PlayedChain::Counts told = chain_.findings();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(told, ElementsAre(Pair("inject ids>dpi", 65))), "");
 }
 
 // The links drop single packets, at another phase in each case, through the seams of one spell or of many. In

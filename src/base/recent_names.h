@@ -8,12 +8,12 @@
 #include "base/prefetch.h"
 #include "base/time.h"
 
-namespace cw::decide {
+namespace cw {
 
-// A Bloom filter that keeps each name for a fixed time, and forgets it within twice that. Where a Forgotten
-// spends memory and time to be nearly exact, this touches one word for a name, and never passes 16 MB. It
-// mistakes about 1 in 100,000 other names while it has a thousand, 1 in 1,000 with 100,000, and 1 in 90 with
-// 3 million.
+// A Bloom filter that keeps each name for a fixed time, and forgets it within twice that. Where a
+// decide::Forgotten spends memory and time to be nearly exact, this touches one word for a name, and never
+// passes 16 MB. It mistakes about 1 in 100,000 other names while it has a thousand, 1 in 1,000 with 100,000,
+// and 1 in 90 with 3 million.
 class RecentNames {
  public:
   // It grows to no more than so many words for each of its two generations.
@@ -92,4 +92,4 @@ class RecentNames {
   Generation old_;
 };
 
-}  // namespace cw::decide
+}  // namespace cw
