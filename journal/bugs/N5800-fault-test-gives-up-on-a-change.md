@@ -3,7 +3,7 @@
 Status: fixed
 Class: TEST
 
-**Found by.** A tester (a model), with `faults --only settings_change_tap_cut`. ee3e5331 has it too.
+**Found by.** A tester (a model), with `faults --only settings_change_tap_cut`. A build from before the speed work has it too.
 
 **How it showed.** `no_recovery: chains/chain-1/rotate-key: nothing came for 3000 ms`, after a cut of 34 s in place of 2.
 

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/verdict_text.h"
 #include "tests/verify/verdicts/expect.h"
 
@@ -27,6 +29,22 @@ TEST_P(Faults, AVerifiersCrashesCostNoVerdict) {
     rig.verifier().start();
   }
   expect_all_caught(rig.finish());
+}
+
+TEST(OwnPackets, Open_N5801_AreCountedOnceThroughAVerifiersCrashes) {
+  int64_t miscounted = 0;
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    Rig rig({.seed = seed, .path = {.loss = 0, .ips_drops = 0.1}});
+    for (int crash = 0; crash < 8; ++crash) {
+      rig.run_traffic(rig.world().dice().between(kSecond, 3 * kSecond));
+      rig.verifier().kill();
+      rig.verifier().start();
+    }
+    const Audit audit = rig.finish();
+    EXPECT_THAT(audit.wrong, testing::IsEmpty());
+    miscounted += std::abs(audit.policy_sends_not_shown);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(miscounted, 0), "miscounted");
 }
 
 // Its clock may have drifted by over a second since the checkpoint.
