@@ -9,4 +9,4 @@ Class: CAUTIOUS
 
 **Rule.** Each process removes every group but its own and that of the process which is handing over to it. So one dead process's devices may stay until the next start.
 
-**Test.** That script with `--plan`, which kills five old processes in a row. Without the fix the cluster was not healthy a minute after the fifth.
+**Test.** That script with `--plan`, which kills five old processes in a row. Without the fix the cluster was not healthy a minute after the fifth. With it 20 runs passed, seven at a time on four cores.
