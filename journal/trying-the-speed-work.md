@@ -17,8 +17,9 @@ Neither comes from the speed work: a build from before it shows both.
 | Tried | Result |
 |---|---|
 | `simulate`, 310 seeds, 40 of them with `--spare-taps` | No seed failed. |
-| `faults` in the kernel, 15 runs: overlapping, 4 servers, bulk traffic, 40 chains, floods | No violation but those two |
-| `bench cluster --restamp 30ms`, twice | Nothing read clean. |
+| `faults`, 17 runs, one of them inline: overlapping, 4 servers, bulk traffic, 40 chains, floods, stalls with reordering | No violation but those two |
+| `bench cluster --restamp 30ms`, three times, once with bulk traffic | Nothing read clean. |
+| `bench cluster --steal 0.15`, with tampering | No wrong verdict, and 97% coverage |
 | `faults --restamp 40ms` | Blocks read clean only where another chain carried their MAC. The probes' chains do not cross the link that restamps. |
 | `bench cluster` with single frames at 60,000 packets/s, three times. A developer once had 5 wrong verdicts there. | None |
 | `bench cloud`, twice | All 273 deeds were told. In one run 2,688 packets read `no_evidence` around a reload, and the verifier was over 2 s late. That was not traced. |
