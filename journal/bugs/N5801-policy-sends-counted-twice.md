@@ -1,6 +1,6 @@
 # N5801: After a verifier's crash, a few of a function's own packets are counted twice in `policy_sends`.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), with `faults --ips-drops 0.05 --only move_old_owner_killed`. A build from before the speed work has it too. No fault test had a function that sends.
@@ -11,14 +11,7 @@ No outcome or finding was wrong. With no crash the count is exact.
 **Cause.** By reading, `Attribution::add_sent` puts such a packet in a block by its time. A verdict that only counts them is saved with no checkpoint, so the next owner meets them again.
 It places the clocks anew, and may put one in the block after the one that has told it.
 
-**Tried.** The commit "Save a checkpoint with every verdict that counts a function's own packets" is one line. It made all 150 runs exact, and two real ones.
-It was reverted for its cost on any chain whose firewall rejects. In one run each of 20,000 packets/s on 60 chains, with 1% rejected:
+**Rule.** A verdict that counts a function's own packets is saved with a checkpoint, as one with a finding is. That made all 150 runs exact, and two real ones.
+It was first reverted for [its cost](N5802-own-packets-cost-a-checkpoint.md), and then taken after all, since a right answer comes first.
 
-| | Without | With |
-|---|---|---|
-| The verifier's cores | 0.108 | 0.226 |
-| Bytes to the ledger for each packet | 3.7 | 85.8 |
-
-**Not tried.** Place the packet by the order of the logs, as an injection is (`Finding::beside`). Or keep in the mark how many have been told since the checkpoint, and let a replay leave out that many.
-
-**Test.** `OwnPackets.Open_N5801_*`.
+**Test.** `OwnPackets.N5801_*`, which was the expected failure.

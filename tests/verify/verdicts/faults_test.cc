@@ -31,7 +31,7 @@ TEST_P(Faults, AVerifiersCrashesCostNoVerdict) {
   expect_all_caught(rig.finish());
 }
 
-TEST(OwnPackets, Open_N5801_AreCountedOnceThroughAVerifiersCrashes) {
+TEST(OwnPackets, N5801_AreCountedOnceThroughAVerifiersCrashes) {
   int64_t miscounted = 0;
   for (uint64_t seed = 1; seed <= 4; ++seed) {
     Rig rig({.seed = seed, .path = {.loss = 0, .ips_drops = 0.1}});
@@ -44,7 +44,7 @@ TEST(OwnPackets, Open_N5801_AreCountedOnceThroughAVerifiersCrashes) {
     EXPECT_THAT(audit.wrong, testing::IsEmpty());
     miscounted += std::abs(audit.policy_sends_not_shown);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(miscounted, 0), "miscounted");
+  EXPECT_EQ(miscounted, 0);
 }
 
 // Its clock may have drifted by over a second since the checkpoint.
