@@ -8,12 +8,15 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 
 ## Tampering reads clean, or gets no finding
 
-- [N5100](bugs/N5100-count-forgets-what-a-function-blocked.md): For 33 s after a chain was counted, an injection inside a function that may drop gets no finding.
-- [N5407](bugs/N5407-count-sees-no-envelopes.md): While a chain is only counted, a link's change to a packet's envelope gets no finding.
+- [N5100](bugs/N5100-count-forgets-what-a-function-blocked.md): For 33 s after a chain was counted, an injection inside a function that may drop can get no finding.
+- [N5250](bugs/N5250-junk-blinds-taps-before-its-link.md): Junk that overloads one tap can make the taps before its link shed the chain too, so drops there get no finding.
+- [N5700](bugs/N5700-count-just-after-new-key.md): A count that begins within 3.5 s of a new key misses the injections of that time.
+- [N5701](bugs/N5701-count-misses-two-harms.md): While a chain is only counted, two kinds of harm by a function get no finding.
 
 ## Other wrong answers
 
-- [N5305](bugs/N5305-copies-lose-their-label-at-a-move.md): A migration's copies in the second before a verifier's move are a critical `inject`.
+- [N5600](bugs/N5600-wrong-verdicts-once-in-singles.md): One run of a busy server with single packets, on an overloaded machine, had five wrong verdicts.
+- [N5702](bugs/N5702-nat-accused-of-what-witness-missed.md): An honest function that translates and may drop is accused of packets that it lets go late, if its kernel witness has had trouble.
 
 ## Crashes and hangs
 
@@ -34,7 +37,6 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 - [N1812](bugs/N1812-one-verifier-falls-behind-500000-flows.md): One verifier falls behind 500,000 flows.
 - [N1910](bugs/N1910-apply-stalls-group-0.md): an `apply` that touches many busy taps in the kernel costs group 0 its leader.
 - [N2924](bugs/N2924-overload-costs-neighbours-coverage.md): Beside a lasting flood, other tenants keep 80 to 100% of their timely coverage, where they should keep 99%.
-- [N4000](bugs/N4000-counting-costs-neighbours-coverage.md): Since verifiers count and no longer shed, an overloaded server's other tenants keep only 59 to 74% of their timely coverage.
 - [U30](bugs/U30-750-servers-outside-faults-timely.md): On 750 servers, outside faults, timely coverage was 92.4% and 0.6% of verdicts took over 2 s.
 
 ## Needlessly unverifiable
@@ -64,10 +66,11 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 - [N5304](bugs/N5304-taps-stall-at-a-port-change.md): On a heavily loaded machine, the taps of a server whose ports change sometimes fall silent for seconds.
 - [N5306](bugs/N5306-reloaded-tap-doubts-a-reused-name.md): Just after a reload, a tap may doubt an interface whose name another port has had.
 - [N5401](bugs/N5401-stranger-abroad-blinds-a-port.md): An interface in another namespace that showed a stopped guest's address keeps that guest's port blind after it has gone.
+- [N5451](bugs/N5451-drop-gains-or-modify-after-a-kill.md): After a kill on an overloaded machine, a `drop` may gain `or modify`, so `bench failover` exits 1.
 - [U7](bugs/U7-move-trimmed-checkpoint-excuses-injections.md): A function that may hold very many packets can inject with only a doubt for 30 s, after a move or a new key.
 - [U11](bugs/U11-capture-files-fewer-deeds-among.md): In capture files, fewer deeds among a NAT's lookalikes are found than at 207f277: 109, from 138.
 - [U34](bugs/U34-lone-chain-never-clean-beside.md): A lone chain is never clean beside Cilium, nftables ingress, RPS, generic XDP or a switch in user space, or under about 25 packets/s.
-- [U35](bugs/U35-two-instances-firewall-leave-64.md): Two instances of a firewall leave 64% clean at 100 packets/s, and a proxy's chain 97 to 99%.
+- [U35](bugs/U35-two-instances-firewall-leave-64.md): A proxy's chain reads only 97 to 99% clean.
 - [U36](bugs/U36-bulk-traffic-first-seconds-overflow.md): Bulk traffic's first seconds overflow the small ring, where 426 lost records once spoilt 922,000 packets, and a NAT's witness overflows at 5 Gbit/s.
 - [U37](bugs/U37-after-reload-beside-firewall-reject.md): After a reload beside a firewall with reject, and two restarts of the verifier, strays said tap_blind for 12 s while most blocks read clean.
 
@@ -80,6 +83,7 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 - [N1760](bugs/N1760-cutting-shaper-hides-aimed-drops.md): Aimed drops pass for congestion, up to what the queue lost of other traffic, and are then not pushed by default.
 - [N1811](bugs/N1811-injection-leaves-its-block-under-overload.md): Under overload, an injection can leave its block.
 - [N3461](bugs/N3461-key-then-path-uncounts-injections.md): After one lost packet, a new key and then a new path, injections on any hop are shown as sequels with `packets: 0`.
+- [N5802](bugs/N5802-own-packets-cost-a-checkpoint.md): A chain whose function sends packets of its own saves a checkpoint with most verdicts, which doubles its verifier's CPU.
 - [U16](bugs/U16-about-30-s-after-upgrade.md): For about 30 s after an upgrade, a lost core or a move under tampering, real deeds are shown as sequels with packets: 0 and not counted.
 - [U42](bugs/U42-upgrade-raises-up-five-coverage.md): An upgrade raises up to five coverage_lost incidents a chain, and two restarts of 2 s within 30 s make a warning.
 - [U44](bugs/U44-tagger-tcx-program-stays-good.md): A tagger's tcx program stays for good on an interface that moves to another namespace.

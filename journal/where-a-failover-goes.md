@@ -37,7 +37,7 @@ Each figure is the time until readers were current, in seconds.
 | A checkpoint every second for all but slow chains | 7.6 | 4.3 | One run. It can save only 0.7 s of a 4 s replay. |
 | A drain of 50,000 packets/s a tick, not 10,000 | 3.2, 4.1 | 5.2, 5.4 | The slowest verdict rose from 2.0 and 2.2 s to 2.3 and 4.3. A move lasts as long as its drain, and each step makes a few chains late. |
 
-Those commits are on the branches `failover-turns`, `failover-decode-aside` and `failover-long-steps`.
+Those three commits are in the history, beside the main line.
 
 ## Wrong guesses
 

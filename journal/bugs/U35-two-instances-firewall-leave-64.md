@@ -1,4 +1,4 @@
-# U35: Two instances of a firewall leave 64% clean at 100 packets/s, and a proxy's chain 97 to 99%.
+# U35: A proxy's chain reads only 97 to 99% clean.
 
 Status: open
 Class: CAUTIOUS
@@ -7,4 +7,6 @@ Class: CAUTIOUS
 
 Two instances of a firewall leave 64% clean at 100 packets/s, and a proxy's chain 97 to 99%. The first cause is guessed.
 
-**Test.** `Instances.Open_U35_*`, for the firewalls.
+**Mended in part.** The firewalls' chain has read 97% or more since the changes of [stolen-time.md](../stolen-time.md) and [holding-less.md](../holding-less.md). We did not find which did it. The proxy was not run again.
+
+**Test.** `Instances.U35_*`, for the firewalls. The proxy has none.

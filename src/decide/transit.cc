@@ -62,7 +62,8 @@ void Transit::take_unnamed(size_t exits) {
       uint32_t& oldest = unnamed.entries.front().packets;
       const auto taken = static_cast<uint32_t>(std::min<size_t>(left, oldest));
       left -= taken;
-      if ((oldest -= taken) == 0) unnamed.entries.pop_front();
+      oldest -= taken;
+      if (oldest == 0) unnamed.entries.pop_front();
     }
   }
   std::erase_if(unnamed_, [](const auto& each) { return each.second.entries.empty(); });

@@ -246,6 +246,7 @@ class SharedCore : public testing::Test {
 
   void look(Nanos lag) {
     std::vector<Shedder::Load> loads;
+    loads.reserve(packets.size());
     for (ChainId id = 0; id < packets.size(); ++id) {
       loads.push_back({id, id < 16 ? "flooder" : "neighbour", static_cast<uint64_t>(packets[id]), 0, now, lag,
                        false, in_ring / kRing});

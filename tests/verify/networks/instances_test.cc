@@ -81,7 +81,7 @@ TEST_F(Instances, EcmpAtEveryStageIsClean) {
   }
 }
 
-TEST_F(Instances, Open_U35_TwoFirewallsLeaveASlowChainClean) {
+TEST_F(Instances, U35_TwoFirewallsLeaveASlowChainClean) {
   const auto clean_share = [&](int firewalls) {
     open(firewalls, 1, 1, 100);
     run(30);
@@ -90,8 +90,7 @@ TEST_F(Instances, Open_U35_TwoFirewallsLeaveASlowChainClean) {
     return rig->clean_share(since, until);
   };
   EXPECT_GE(clean_share(1), 0.97);
-  const double with_two = clean_share(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(with_two, 0.97), "with_two");
+  EXPECT_GE(clean_share(2), 0.97);
 }
 
 TEST_F(Instances, SixteenShareAFunction) {
