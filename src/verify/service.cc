@@ -69,7 +69,8 @@ std::shared_ptr<TapLink> VerifierService::link_to(const pb::Tap& tap, size_t poi
   Link& entry = links_[tap.rpc_address()];
   if (!entry.link) {
     entry.link = std::make_shared<TapLink>(runtime_, timeline_, tap.rpc_address(),
-                                           std::bind_front(&VerifierService::work_after, this));
+                                           std::bind_front(&VerifierService::work_after, this),
+        std::bind_front(&SideThreads::run_next, &side_threads_));
   }
   entry.depth = std::max(entry.depth, point);
   return entry.link;
