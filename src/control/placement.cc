@@ -16,6 +16,9 @@ constexpr size_t kMaxRepairs = 2000;  // In one command, so that applying it hol
 // An heir must replay a few seconds of each chain that it gets. Given them all at once, it would fall behind.
 constexpr double kDrainStepPps = 10'000;  // Of a live verifier's traffic, at each of the controller's ticks.
 
+// A dead verifier's traffic goes to the next heir once one has this much, which it replays in under a second.
+constexpr double kPromptlyReplayedPps = 100'000;
+
 // A host's chains share a group, which keeps its verifier's appends few. A new host gets the emptiest group.
 class GroupPicker {
  public:
@@ -78,6 +81,7 @@ class Repairs {
         if (to == nullptr) to = least_full(owner, part);
         if (to == nullptr) continue;
         give(part, *to);
+        inherited_[to] += part.load;
         most_pps -= part.load;
         if (most_pps <= 0) return;
       }
@@ -99,7 +103,18 @@ class Repairs {
     for (const Verifier* near : {pool_.partner_of(bundle), pool_.home_of(bundle)}) {
       if (near != nullptr && near->open && has_room(bundle)(*near)) return near;
     }
-    return pool_.heir_of(bundle, &owner, has_room(bundle));
+    const Verifier* least = nullptr;
+    const Verifier* prompt = pool_.heir_of(bundle, &owner, [&](const Verifier& heir) {
+      if (!has_room(bundle)(heir)) return false;
+      if (least == nullptr || inherited(heir) < inherited(*least)) least = &heir;
+      return inherited(heir) == 0 || inherited(heir) + bundle.load <= kPromptlyReplayedPps;
+    });
+    return prompt != nullptr ? prompt : least;
+  }
+
+  double inherited(const Verifier& heir) const {
+    const auto found = inherited_.find(&heir);
+    return found != inherited_.end() ? found->second : 0;
   }
 
   // Only when every heir is past kRoom.
@@ -131,6 +146,7 @@ class Repairs {
   VerifierPool pool_;
   GroupPicker groups_;
   Moves moves_;
+  std::map<const Verifier*, double> inherited_;  // Packets a second, by these moves.
 };
 
 }  // namespace
