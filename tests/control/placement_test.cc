@@ -38,6 +38,20 @@ TEST(Placement, SilentVerifierLosesItsChainsAndGetsThemBackOnceSettled) {
   EXPECT_EQ(fleet.state()->work("verifier-0").chains, (std::set<ChainId>{1, 4, 7}));
 }
 
+TEST(Placement, BusyVerifiersChainsGoToSeveralHeirsAndAQuietOnesToOne) {
+  for (const auto& [pps, expected] : {std::pair{60'000.0, 3}, {100.0, 1}}) {
+    Started fleet({.servers = 24, .pooled_verifiers = 4}, 24);
+    ASSERT_EQ(fleet.chains_on("verifier-0"), 6);
+    for (ChainId id = 1; id <= 24; ++id) fleet.set_pps(id, pps);
+    fleet.world().run_for(10 * kSecond);
+    fleet.process("verifier-0").power_off();
+    fleet.world().run_for(2 * kSecond);
+    std::multiset<size_t> held;
+    for (int i = 1; i < 4; ++i) held.insert(fleet.chains_on(fmt::format("verifier-{}", i)));
+    EXPECT_EQ(held.count(6 + 6 / expected), expected) << pps;
+  }
+}
+
 TEST(Placement, PausedVerifierLearnsThatItsChainsHaveGone) {
   Started fleet({}, 9);
   fleet.process("verifier-0").pause();
