@@ -102,5 +102,6 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 - [N1952](bugs/N1952-live-check-and-keepalives.md): two counts in streams of keepalives do not fit the live check.
 - [N5000](bugs/N5000-heavy-cgroup-test-fails-under-load.md): `N1391_OnlyAHeavyCgroupStopsTheHolds` often fails at `rx` on a loaded emulator.
 - [N5201](bugs/N5201-checker-lacks-the-lone-clock.md): About one simulated seed in 1,000 fails with `finding_missing`, since the checker does not know N3381's limit.
+- [N5803](bugs/N5803-pilot-loses-its-first-second.md): `Pilot_everything` once lost its first 0.8 s of packets on the last link, and failed on the `drop`.
 - [U18](bugs/U18-two-starved-live-runs-each.md): Two starved live runs each had one wrong verdict about a drop that was never traced.
 - [U46](bugs/U46-checkers-keep-excuses-wider-than.md): The checkers keep excuses that are wider than their proofs or the promises.

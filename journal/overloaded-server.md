@@ -9,7 +9,7 @@ Its share of a core had ranged from 0.28 to 0.87. The trial took the mean of fou
 In one trial the taps' seconds were 0.56, 0.88, 0.86, 0.64, 0.26, 0.33, 0.35, 0.34 and 0.28. So the server often got enough for nearly the whole flood.
 The trial now takes the third cheapest of nine seconds. **That is harder than before,** so figures from the old bench do not compare. What spread is left follows the machine's other load.
 
-Builds at idle priority in other sessions still delayed the lab by 20 to 50 ms, since Linux shares a core between autogroups first. Every MAC then failed. The runs below had their own autogroup, at nice -18.
+Builds at idle priority in other shells still delayed the lab by 20 to 50 ms, since Linux shares a core between autogroups first. Every MAC then failed. The runs below had their own autogroup, at nice -18.
 
 ## Where the time went
 

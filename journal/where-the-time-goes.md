@@ -68,4 +68,24 @@ No finding was false, no harmed block was clean and no verdict was lost. Of 121,
 4. **A busy server costs 7 µs a packet,** against 2.5. Programs and taps have four fifths of it.
 5. **The ledgers have room,** but write 1 GB/s for 210,000 verdicts/s. That is 4.9 kB a verdict over all replicas, and their disks are busy a third of the time.
 
-**What made it easier than a real fleet.** 88% of the packets were on 117 servers, in trains, and 3% of the chains crossed machines. **What made it harder:** 50 servers shared 8 cores with the lab, and the lab's own links stand still when the cloud takes their CPU.
+**What made it easier than a real fleet.** 91% of the packets were on 117 servers, in trains, and 3% of the chains crossed machines. **What made it harder:** 50 servers shared 8 cores with the lab, and the lab's own links stand still when the cloud takes their CPU.
+
+## After the first speed work
+
+The full size was not run again, since a run takes over a third of what we may borrow, and the run with faults is still to come. These are three alternating runs of the released ee3e5331 and of 73e7c63a, on 32 idle EPYC cores.
+In the later one's first run the CPUs waited 57 s for the host, against 0.2 to 11 s in the others. Its typical servers have one witness node and not three, which is a change of the lab, and [most of the taps' gain](cheaper-taps.md).
+
+| | ee3e5331 | 73e7c63a | The limit |
+|---|---|---|---|
+| 20 typical servers: thousands covered a core | 26.0, 23.2, 26.8 | 27.7, 35.1, 36.1 | About 160 |
+| Cores: programs | 1.07, 1.13, 1.00 | 0.80, 0.53, 0.57 | 0.10 |
+| Taps | 1.39, 1.52, 1.29 | 1.43, 1.13, 1.18 | 0.41, with all wake-ups |
+| Verifiers | 0.68, 0.69, 0.61 | 0.55, 0.43, 0.44 | 0.01 |
+| Ledgers | 0.22, 0.21, 0.18 | 0.24, 0.20, 0.21 | |
+| Timely coverage, % | 99.99, 100, 100 | **99.5, 99.8, 99.9** | |
+| Packets held, % | 4.2, 5.1, 4.0 | **15.0, 3.8, 5.0** | |
+| One server, 100,000 single packets/s: thousands a core | 56, 64, 64 | 82, 104, 92 | 400 |
+| Cores: programs; taps; verifier, in the median | 0.65; 0.49; 0.31 | 0.33; 0.39; 0.23 | 0.12; 0.13; 0.01 |
+
+**What stands in the way.** A typical server is still 4.5 times its limit, and its taps are half of it. They wake for each of about 20 verifiers' pulls, which come 4 ms apart so that no packet in flight holds a run back. [One thread for them all](cheaper-taps.md) therefore spared nothing.
+The leaner plans held no fewer packets here, though they did on four servers ([holding-less.md](holding-less.md)), and a few more blocks read `timing_noise`. We have not traced either.

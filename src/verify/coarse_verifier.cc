@@ -204,7 +204,8 @@ void CoarseVerifier::add(size_t index, tap::Tally tally, Nanos offset, Nanos err
       first += packets;
       for (; next_inner != inner.end() && next_inner->first < first; ++next_inner)
         stretch.inner->add({&next_inner->second, 1}, *alike);
-      if ((alike->packets -= packets) == 0) ++alike;
+      alike->packets -= packets;
+      if (alike->packets == 0) ++alike;
     }
     // The limits allow for no wider time, nor for one that the count has passed.
     if (stretch.time.hi - stretch.time.lo + 2 * kCountEvery > kWidestTime || stretch.time.lo <= now_)

@@ -198,7 +198,8 @@ TEST_F(AuditTest, N4607_LostNewsMayHaveToldOfAnything) {
   const io::Descriptor news = std::move(*Intrusions::listen());
   const TcFilter own{index_of("b"), Point::Direction::kRx, 1, 2};
   const auto change_another_link = [] {
-    io::OwnNetwork::run("seq 1400 1420 | sed 's/^/link set dev a mtu /' | ip -batch -");
+    for (int mtu = 1400; mtu <= 1420; ++mtu)
+      io::OwnNetwork::run("ip link set dev a mtu " + std::to_string(mtu));
   };
   change_another_link();
   EXPECT_FALSE(Intrusions::read(news.get()).may_precede(own, true));

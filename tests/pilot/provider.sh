@@ -227,8 +227,17 @@ firewall_rights() { printf 'may_drop = true\nallow = ["reject"]\n'; }
 proxy_rights() { echo 'allow = ["drop tcp port 5201", "send tcp port 5201"]'; }
 the_firewall() { one_function fw s2 2 && firewall_rights; }
 
+# Linux tells a bridge of a port's carrier later, from a queue that all namespaces share.
+ports_forward() {
+  local each
+  for each in "${servers[@]}"; do
+    if inside "$each" bridge link | grep LOWER_UP | grep -v forwarding; then return 1; fi
+  done
+}
+
 apply() {
   cat >chain.toml
+  await "the bridges' ports" ports_forward
   cw chain apply --wait --allow-absent chain.toml
 }
 
