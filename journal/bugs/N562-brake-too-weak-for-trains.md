@@ -21,3 +21,5 @@ Adding a class takes longer the more there are: 0.1 s for 1,000, 2.7 s for 4,000
 Chains past the 512 have no brake ([K77](K77-surge-behind-held-packets.md)). The program uses no new helper, and has been loaded only on Linux 7.3.
 
 **Since then** [the kernel holds the frame](../holding-in-the-kernel.md), and that fix has gone with what it mended. `GatesTest.AFloodBehindHeldPacketsEndsTheSpellAndLosesNone` stands in the place of its library tests.
+
+**Its script** waits for a held packet before each surge. It watched only the first queue, and hung once queues were fitted to their spells, since a chain that has surged gets a longer one. It now watches all.

@@ -20,13 +20,13 @@ def surges(cpu):
     os.sched_setaffinity(0, [cpu])
     line, end = socket.socket(type=socket.SOCK_DGRAM), time.time() + SECONDS
     line.setsockopt(socket.SOL_UDP, UDP_SEGMENT, SIZE)
-    held = os.open("/sys/class/net/cwhold0/statistics/tx_packets", os.O_RDONLY)
+    held = net.watch_holds()
     while time.time() < end:
         time.sleep(0.1 - time.time() % 0.1 if net.CONTROL else 0.5 - time.time() % 0.5)
         before = None
-        while before in (None, os.pread(held, 32, 0)) and time.time() < end:
+        while before in (None, held()) and time.time() < end:
             time.sleep(0.001)
-            before = os.pread(held, 32, 0)
+            before = held()
             line.sendto(os.urandom(SIZE), (net.SERVER, 5000))
         for _ in range(8 if net.CONTROL else 70):
             line.sendto(os.urandom(SIZE * EACH), (net.SERVER, 5000))

@@ -22,11 +22,11 @@ def send():
     def burst(line, packets):
         return line.sendto(os.urandom(SIZE * packets), (net.SERVER, 5000)) // SIZE
 
-    held = os.open("/sys/class/net/cwhold0/statistics/tx_packets", os.O_RDONLY)
+    held = net.watch_holds()
     for _ in range(4):
         time.sleep(1.5)
-        before = os.pread(held, 32, 0)
-        while os.pread(held, 32, 0) == before:
+        before = held()
+        while held() == before:
             time.sleep(0.002)
             sent += burst(lines[0], 1)
         end = time.monotonic() + (0 if net.CONTROL else 0.15)

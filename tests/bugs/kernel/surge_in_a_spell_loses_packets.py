@@ -22,11 +22,11 @@ def surges(count):
     os.sched_setaffinity(0, net.CPUS[-1:])
     line, sent = socket.socket(type=socket.SOCK_DGRAM), 0
     line.setsockopt(socket.SOL_UDP, UDP_SEGMENT, SIZE)
-    held = os.open("/sys/class/net/cwhold0/statistics/tx_packets", os.O_RDONLY)
+    held = net.watch_holds()
     for _ in range(count):
         time.sleep(1.2)
-        before = os.pread(held, 32, 0)
-        while os.pread(held, 32, 0) == before:
+        before = held()
+        while held() == before:
             time.sleep(0.002)
             line.sendto(os.urandom(SIZE), (net.SERVER, 5000))
             sent += 1

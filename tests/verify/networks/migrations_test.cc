@@ -6,7 +6,6 @@
 namespace cw::lab::migrations_test {
 namespace {
 
-using testing::ElementsAre;
 using testing::IsEmpty;
 
 constexpr int kExit = 2;

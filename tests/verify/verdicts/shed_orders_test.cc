@@ -53,6 +53,7 @@ class ShedOrders : public testing::Test {
 
   std::vector<bool> shed() {
     std::vector<bool> all;
+    all.reserve(until.size());
     for (size_t place = 0; place < until.size(); ++place)
       all.push_back(chain.tap(place).now() < until.at(place));
     return all;
