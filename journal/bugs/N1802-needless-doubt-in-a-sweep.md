@@ -39,3 +39,7 @@ In the first, an exit restarted 17 s before a move, and its record had been give
 To leave that out, one must trust the last verdict's date, which a step of the wall clock may have moved. A checkpoint once such a gap has passed would do, and was not tried.
 
 **Review of the tests,** by a second model. The last sweep's seeds were added to this open bug's expected failure and none was taken out, so it takes more to close it than before.
+
+**Seed 2725116934039819 again.** New polls and runs moved its story, and it read `identical_copies` though no copy was harmed. A developer (a model) traced it. A stream of 348 copies lasted 0.897 s, and the firewall blocked its last seven.
+`Rebuilder` looked for repeats only among the packets that passed, so it did not fetch their run, and its wide bounds stretched the stream past `kLongestCopies`. That rule is older than the change.
+Now a run is also fetched if it lists two identical packets as absent, which clears the seed. A lone blocked copy still is not noticed, and the cost under a flood of blocked copies was not measured.
