@@ -89,3 +89,6 @@ In the later one's first run the CPUs waited 57 s for the host, against 0.2 to 1
 
 **What stands in the way.** A typical server is still 4.5 times its limit, and its taps are half of it. They wake for each of about 20 verifiers' pulls, which come 4 ms apart so that no packet in flight holds a run back. [One thread for them all](cheaper-taps.md) therefore spared nothing.
 The leaner plans held no fewer packets here, though they did on four servers ([holding-less.md](holding-less.md)), and a few more blocks read `timing_noise`. We have not traced either.
+
+At 1170c9c7, in three runs with no old version between them, a busy server in trains covered 120, 103 and 107 thousand a core (76 to 98 at ee3e5331, on another machine). [The manual](../docs/performance.md#real-clients) has the clients and the overload from the same runs.
+Full-speed TCP read 0, 52 and 56% clean in three runs of six, which we have not traced.
