@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "lab/commands/flags.h"
 #include "lab/crowd/faults.h"
+#include "lab/crowd/orchestrator.h"
 #include "lab/crowd/part.h"
 #include "lab/crowd/readers.h"
 #include "lab/crowd/scoreboard.h"
@@ -23,6 +24,7 @@ using lab::lab_now;
 using Figures = nlohmann::ordered_json;
 
 constexpr Nanos kPatience = 120 * kSecond;
+constexpr int kServersForAPortChange = 30;  // A second.
 constexpr Nanos kLookEvery = 100 * kMillisecond;
 constexpr Nanos kTimeToShow =
     2500 * kMillisecond;  // By then a chain that a fault has stopped reads as behind.
@@ -31,6 +33,7 @@ struct Options {
   Shape shape;
   Nanos length = 20 * kSecond;
   int followed = 2000;
+  std::optional<int> port_changes;  // A second.
   std::vector<std::string> faults;
   std::string data_dir;
   std::optional<size_t> part;
@@ -95,12 +98,17 @@ class Run {
       clients.push_back(std::move(*client));
     }
     readers_ = std::make_unique<Readers>(shape_, options_.followed, std::move(clients));
+    auto orchestrator = Orchestrator::start(
+        shape_, cluster_, scores_, options_.port_changes.value_or(shape_.servers / kServersForAPortChange));
+    if (!orchestrator) return orchestrator.error();
+    orchestrator_ = std::move(*orchestrator);
     return wait_until_current();
   }
 
   void measure_steady_state() {
     const Nanos from = lab_now() + kTimeToShow;
     readers_->measure(from, from + options_.length);
+    orchestrator_->measure(from, from + options_.length);
     lab::sleep_until(from);
     const uint64_t saved = total(&Scoreboard::Row::acknowledged);
     const double cpu = cluster_.real_cpu_seconds();
@@ -181,8 +189,13 @@ class Run {
     figures_["needless_moves"] = total(&Scoreboard::Row::needless_moves);
     figures_["verdicts_lost"] = lost;
     figures_["wrong_verdicts"] = tally.wrong;
-    if (tally.wrong > 0) figures_["examples"] = {tally.example};
-    return lost == 0 && tally.wrong == 0;
+    const Orchestrator::Tally ports = orchestrator_->tally();
+    figures_["port_changes_per_s"] = static_cast<double>(ports.delays.count()) * kSecond / options_.length;
+    figures_["port_change_p99_ms"] = ports.delays.quantile(0.99) / kMillisecond;
+    figures_["wrong_port_changes"] = ports.wrong;
+    if (tally.wrong > 0) figures_["examples"].push_back(tally.example);
+    if (ports.wrong > 0) figures_["examples"].push_back(ports.example);
+    return lost == 0 && tally.wrong == 0 && ports.wrong == 0;
   }
 
   // Until every node has been heard from since this call, and every group has all its replicas.
@@ -239,6 +252,7 @@ class Run {
   Cluster cluster_;
   pb::ClusterStatus status_;  // When it was last asked for.
   std::unique_ptr<Readers> readers_;
+  std::unique_ptr<Orchestrator> orchestrator_;
 };
 
 Result<int> bench_crowd(const Options& options) {
@@ -277,6 +291,8 @@ void add_bench_crowd(CLI::App& bench) {
   lab::add_seconds(command, options->length);
   command.add_option("--followed", options->followed, "The chains that are read, drawn at random")
       ->check(CLI::Range(10, 50'000));
+  command.add_option("--port-changes", options->port_changes, "A second; by default one for each 30 servers")
+      ->check(CLI::Range(0, 2000));
   command.add_option("--faults", options->faults)->delimiter(',')->check(CLI::IsMember(choices));
   command.add_flag("--agents-only", options->shape.agents_only, "Chains are claimed, but have no verdicts");
   command.add_option("--data-dir", options->data_dir, "Keep the cluster's data and logs in this new folder");

@@ -27,6 +27,8 @@ std::string ledger_host(int ledger) { return fmt::format("127.0.1.{}", 1 + ledge
 
 std::string zone_name(int zone) { return fmt::format("zone-{}", zone); }
 
+std::string server_host(int server) { return fmt::format("127.1.{}.{}", server / 250, 1 + server % 250); }
+
 std::string verifier_name(int server) { return fmt::format("verifier-{}", server); }
 
 size_t calls_of(uint32_t chain, double rate) {
@@ -43,7 +45,9 @@ pb::ChainSpec Shape::chain_spec(uint32_t chain) const {
   spec.set_vni(chain);
   spec.set_tagger(fmt::format("tagger-{}", home));
   spec.set_exit(fmt::format("exit-{}", home));
-  spec.set_egress_address("127.0.0.1:9000");
+  spec.add_tagger_at("ports/guests:rx");
+  spec.add_exit_at(fmt::format("out{}:tx", chain));
+  spec.add_exit_at("ports/guests:tx");
   lab::Random random(lab::scramble(seed, chain));
   for (std::set<int> used{home}; spec.functions_size() < kFunctions;) {
     const int server = static_cast<int>(random.below(servers));
@@ -51,6 +55,8 @@ pb::ChainSpec Shape::chain_spec(uint32_t chain) const {
     pb::FunctionSpec& function = *spec.add_functions();
     function.set_name(fmt::format("f{}", spec.functions_size()));
     function.set_witness(fmt::format("witness-{}", server));
+    function.add_enters(fmt::format("fn{}a:tx", chain));
+    function.add_leaves(fmt::format("fn{}b:rx", chain));
   }
   return spec;
 }
@@ -89,7 +95,7 @@ std::vector<Part> Shape::parts() const {
 std::vector<node::NodeSettings> Shape::nodes_of(const Part& part) const {
   std::vector<node::NodeSettings> nodes;
   for (int server = part.first_server; server < part.end_server; ++server) {
-    const std::string host = fmt::format("127.1.{}.{}", server / 250, 1 + server % 250);
+    const std::string host = server_host(server);
     for (const Role role : {Role::kVerifier, Role::kTagger, Role::kExit, Role::kWitness})
       nodes.push_back(node_on(host, part.zone, role, fmt::format("{}-{}", role_name(role), server)));
   }

@@ -36,6 +36,7 @@ struct Shape {
 };
 
 std::string zone_name(int zone);
+std::string server_host(int server);
 std::string verifier_name(int server);
 // The blocks that a chain of this rate ends in each round, beside its pool's.
 size_t calls_of(uint32_t chain, double rate);
