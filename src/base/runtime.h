@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/edition.h"
 #include "base/result.h"
 #include "base/time.h"
 
@@ -51,6 +52,15 @@ class Runtime {
 
   // Runs blocking `work` on another thread, in the order given, then `done` on this one.
   virtual void offload(Task work, Task done) = 0;
+
+  // What this node can speak, and what it must write. The reference stays current.
+  const Editions& editions() const { return editions_; }
+
+  // The cluster has gone on to the node's own edition. No peer that lacks it is talked to from now on.
+  virtual void enter_own_edition() { editions_.cluster = editions_.own; }
+
+ protected:
+  Editions editions_ = program_editions();
 };
 
 template <typename Message>
