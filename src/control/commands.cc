@@ -336,6 +336,7 @@ Status dispatch(Edit edit) {
     case Command::kAcknowledge:
       return {};
     case Command::kRestatement:  // The Machine applies it.
+    case Command::kFinishUpgrade:
     case Command::ACTION_NOT_SET:
       break;
   }
