@@ -1,6 +1,6 @@
 # A bench of a living cloud
 
-**Problem.** The ports' script changes one port a second, on one server, with drops alone. It cannot say what share of a cloud's packets is covered. [The lab](../docs/internals/lab.md#a-living-cloud) describes `bench cloud`.
+**Problem.** The ports' script changes one port a second, on one server, with drops alone. It cannot say what share of a cloud's packets is covered. [The lab](../lab/README.md#a-living-cloud) describes `bench cloud`.
 
 ## First figures
 

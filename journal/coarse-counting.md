@@ -3,7 +3,7 @@
 A verifier that fell behind skipped its backlog, or had the taps shed the chain. Either way no drop of that time was told, so a link could hide drops behind junk
 ([H901](bugs/H901-junk-sheds-chain-and-hides-drops.md)). Each skip or shed was also a gap, whose shadow is the dearest time to decide, so one led to the next
 ([H907](bugs/H907-one-burst-sheds-chain-for-good.md), [N3300](bugs/N3300-skip-for-memory-causes-the-next.md)). [Earlier mends](who-pays-for-a-flood.md) each moved the limit.
-What is left at any limit must still be told. [counting.md](../docs/internals/counting.md) has the design. A model wrote and tested it.
+What is left at any limit must still be told. [counting.md](../src/verify/counting.md) has the design. A model wrote and tested it.
 
 ## Options
 

@@ -1,6 +1,6 @@
 # Consensus that survives an old disk
 
-The rules as they stand are in [docs/internals/replication.md](../docs/internals/replication.md). This is how they were reached. Real
+The rules as they stand are in [src/raft/README.md](../src/raft/README.md). This is how they were reached. Real
 timings come from one shared 32-core VM with a load average of about 50, and all five replicas on one virtual disk.
 
 ## The problem

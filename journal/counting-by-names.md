@@ -1,7 +1,7 @@
 # Counting by names
 
 [The first count](coarse-counting.md) compared counts and sums at markers, so that its cost did not grow with the rate. It missed single drops in five cases ([N4150](bugs/N4150-count-misses-some-drops.md)).
-A model wrote and tested what follows. [counting.md](../docs/internals/counting.md) has the design.
+A model wrote and tested what follows. [counting.md](../src/verify/counting.md) has the design.
 
 ## No small summary will do
 

@@ -3,7 +3,7 @@
 ## The problem
 
 The simulator runs the real logic, but not the real sockets, RocksDB, HTTP or scheduler. `faults` holds real processes
-to the promises from outside, and was written from the requirements and the docs. [promises.md](../docs/internals/promises.md)
+to the promises from outside, and was written from the requirements and the docs. [promises.md](../lab/promises.md)
 has the checks.
 
 ## Method
@@ -47,7 +47,7 @@ Every change to a test or checker since 0.1.0 was read again by a model that had
 
 | Change | Finding | Done |
 |---|---|---|
-| `strip_timing` restores the packets' order too | The test had failed, and its replacement is weaker. With the tagger's order kept, dense traffic stays clean: 1,336 of 1,488 blocks at 20,000 packets/s with the input's times. 0.1.0 does so too: evenly spaced, 493 of 1,499 blocks at 20,000 packets/s. Keeping a whole chain in order would end it, but every packet would then wait behind every carrier; that was not built then. | Documented, and since [fixed](../docs/internals/promises.md#with-the-timing-wiped-out). |
+| `strip_timing` restores the packets' order too | The test had failed, and its replacement is weaker. With the tagger's order kept, dense traffic stays clean: 1,336 of 1,488 blocks at 20,000 packets/s with the input's times. 0.1.0 does so too: evenly spaced, 493 of 1,499 blocks at 20,000 packets/s. Keeping a whole chain in order would end it, but every packet would then wait behind every carrier; that was not built then. | Documented, and since [fixed](../lab/promises.md#with-the-timing-wiped-out). |
 | The station follows an altered packet on | If the lab then held or lost it, or it vanished from a spread chain, any verdict passed, even `clean`. | Tightened: it must be reported. |
 | The simulator stretches strays of 0 packets after a clock step | Far wider than [its one case](simulator.md#where-the-checks-were-wrong) | Tightened |
 | The lingering test reads the constant | It would pass with any value. | It holds the documented 3 s. |
@@ -317,7 +317,7 @@ gave 60 `stale_read`.
 
 **Seed 103's two are the checker's**, a `packet_count` and a `block_skipped` for one packet that was shown in another
 connection's flow. Under the key in the tagger's cache the two connections have the same tag, which is a
-[documented limit](../docs/reference/verdicts.md#connections-and-flows). The run had rotated that key, and the checker read keys only at the start.
+[documented limit](../src/verify/README.md#connections-and-flows). The run had rotated that key, and the checker read keys only at the start.
 Its earlier `no_recovery` did not recur.
 
 | Figure, in milliseconds | Target | Seed 201 | 203 | 204 | 103 | 206 |
@@ -424,7 +424,7 @@ Made by a model that had written none of the code, on a shared 32-core machine. 
 
 | Promise while nodes fail | Checked by |
 |---|---|
-| One verdict a block; clean is earned; tampered is proven; saved means saved; in order, or told that it is behind; seamless moves; tenants apart | `faults`, as [promises.md](../docs/internals/promises.md) lists |
+| One verdict a block; clean is earned; tampered is proven; saved means saved; in order, or told that it is behind; seamless moves; tenants apart | `faults`, as [promises.md](../lab/promises.md) lists |
 | New: packets flow past dead or paused kernel taps, but for those that the tagger held. Nothing is clean that passed a dead tap. | `faults` and the script below |
 | New: what passes unlogged gets an `unverifiable` record, never `inject`. A tagger that gets SIGTERM loses nothing. | The script |
 | New: a quiet chain's verdicts stay right when a neighbour carries its MAC | Both: every run had such verdicts |

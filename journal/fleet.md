@@ -3,7 +3,7 @@
 ## The problem
 
 One machine hides what a fleet adds: a real network between the hops, disks that really forget, and a control plane
-with thousands of clients. `chainwitness-lab fleet` ([docs/internals/lab.md](../docs/internals/lab.md#many-machines)) runs the checked
+with thousands of clients. `chainwitness-lab fleet` ([lab/README.md](../lab/README.md#many-machines)) runs the checked
 experiment on many. This entry lists every run, and every one that could not be made.
 
 The machines were cloud VMs (AMD EPYC) joined by user-space tunnels with a round trip of 3 ms or more; speeds vary up to

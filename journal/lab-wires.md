@@ -33,7 +33,7 @@ help. Order is kept by chain, where it was by destination. And the last link, wh
 
 ## What it costs, and what is left
 
-[docs/internals/lab.md](../docs/internals/lab.md#what-the-lab-itself-needs) has the figures. Two thirds of the time is the kernel's UDP stack, spread over many functions.
+[lab/README.md](../lab/README.md#what-the-lab-itself-needs) has the figures. Two thirds of the time is the kernel's UDP stack, spread over many functions.
 The lab can just offer 2 million packets/s on 32 cores, and leaves 8 for ChainWitness and the checkers. **It cannot give six typical servers their
 packets singly on two cores and leave room for the product.**
 

@@ -1,6 +1,6 @@
 # The outside check of the promises
 
-A model that wrote none of the product listed the promises, and recorded what clients sent and read while nodes failed under load. [promises.md](../docs/internals/promises.md) says which record checks each, and which none does.
+A model that wrote none of the product listed the promises, and recorded what clients sent and read while nodes failed under load. [promises.md](../lab/promises.md) says which record checks each, and which none does.
 All runs are of b074d3e6, on a shared machine of 32 cores. [The check of 1b44f9ba](#again-at-1b44f9ba) is below.
 
 No record has a false clean, a false finding, a skipped or repeated block, a lost or changed verdict, changed bytes, stale data shown as current, or a read of another tenant. Only one of six is free of violations.

@@ -104,7 +104,7 @@ no longer plays out the same; for those only the long runs are evidence.
 - That the tightened checks had found 20 more missed injections. The audit had let an injection take a neighbouring block's
   finding, and the lack moved down the chain of blocks to an innocent one.
 - That seed 49686, a packet with no verdict, was the product's. Two connections had one 32-bit tag, which
-  [docs/reference/verdicts.md](../docs/reference/verdicts.md#connections-and-flows) allows, and the audit had used the wrong key to look for that.
+  [src/verify/README.md](../src/verify/README.md#connections-and-flows) allows, and the audit had used the wrong key to look for that.
 
 ## Three later fixes
 

@@ -36,3 +36,16 @@ teaching that no page had. The dense tables of the reference and the internals w
   limit that ignores control groups, and a tally of one commit's seeds. No tool finds those.
 - The deployment was run with six loopback addresses for its machines, and without systemd. Pushing, `write-off`, the operator's token, `server admit` and
   `--new-authority` were not run again for these pages.
+
+## The second cut
+
+Three releases later the manual had 85,000 words, and the aim was 45,000. The text was already terse, so again little could go without a fact going too.
+
+| Option | Why it lost or won |
+|---|---|
+| Delete the edge cases, since tests have them | A test shows a case, and does not say that the list is whole, or why a limit is what it is. |
+| Put everything in headers | Right for a format. A mechanism that spans ten files has no one header, and a table is hard to read in a comment. |
+| Formats in their headers, and mechanisms and edge cases in a README beside their code | Chosen. The manual keeps the rule in a sentence or two, and links to the cases. |
+
+The manual now has 43,000 words. **Nearly all of the difference was moved, and not deleted:** about 4,700 words into headers, 26,000 into the folders' READMEs, 8,000 to the lab, which is no part of the product, and 4,700 of earlier releases' upgrade steps, which the package still installs.
+Only the table of the operator's requests went, since `openapi.json` has each. What a user installs is half as long, and a developer has no less to read.

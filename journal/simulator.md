@@ -10,7 +10,7 @@ tap restarts *and then* its chain moves.
 ## Method
 
 `chainwitness-lab simulate` boots the same `LedgerNode`, `VerifierNode` and `GatewayNode` that the servers do, and real
-taps under real agents, in `lab/sim`'s one thread. [docs/internals/lab.md](../docs/internals/lab.md#the-cluster-simulator) lists the faults
+taps under real agents, in `lab/sim`'s one thread. [lab/README.md](../lab/README.md#the-cluster-simulator) lists the faults
 and the checks. These choices mattered; the alternatives were not built.
 
 | Choice | Instead of | Why |

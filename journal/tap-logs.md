@@ -2,7 +2,7 @@
 
 A verdict is a function of logs that can be read again, so the logs must say exactly how complete they are. They
 must also be cheap in three ways: memory for each packet, bytes on the wire, and nothing at all for an idle chain.
-`docs/internals/tap-protocol.md` has the format. This is why it is as it is.
+`src/tap/pull_codec.cc` has the format. This is why it is as it is.
 
 ## Manifests stay in memory
 

@@ -18,5 +18,5 @@ reads 96% clean.
 
 **Since then** [the kernel holds the frame](../holding-in-the-kernel.md), and that fix has gone with what it mended. `HarmedGatesTest` stands in the place of its library tests.
 
-**What is left is a limit.** This entry was "if a tagger's hold device was deleted or set down, coverage stopped and all read healthy", which is fixed. The title now has what remains. Only root on that machine can do so, and the frames are in the device so that a killed tagger loses none. [The manual](../../docs/internals/kernel-tagger.md) says to leave those devices alone.
+**What is left is a limit.** This entry was "if a tagger's hold device was deleted or set down, coverage stopped and all read healthy", which is fixed. The title now has what remains. Only root on that machine can do so, and the frames are in the device so that a killed tagger loses none. [The manual](../../docs/reference/holding.md) says to leave those devices alone.
 A model that reviewed 27175e74 classed it as a limit, from reading. A second read that the manual states it. It is a choice, and nobody has proved that no better answer exists.

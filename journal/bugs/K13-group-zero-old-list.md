@@ -55,4 +55,4 @@ I found no fix that keeps S1, S3 and S10.
 
 **Test.** `Members.Open_K13_AWipedReplicaOfGroupZeroElectsNoLeaderByTheOldList` and `Members.Open_K13_ARolledBackFormerMemberElectsNoLeaderByTheOldList`, expected to fail.
 
-**Cost.** [The manual](../../docs/internals/replication.md#changing-members) states the limit, and tells the operator to empty the disk of a member that was replaced while it was away.
+**Cost.** [The manual](../../src/raft/README.md#changing-members) states the limit, and tells the operator to empty the disk of a member that was replaced while it was away.

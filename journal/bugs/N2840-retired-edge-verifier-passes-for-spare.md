@@ -11,7 +11,7 @@ Another server's verifier and the spare then die. Their chain goes to the old ed
 The chain went there in 4 of 4 runs, two of each way, and in neither control. By the code it is an heir like any spare, so the real spares need not be down.
 
 **Promise.** [Operations](../../docs/reference/operations.md#where-chains-go): "A chain's key goes to no other edge server, so with no spare up the chain waits for its own verifier."
-Only [placement](../../docs/internals/placement.md) says that any server with no taps is a spare's. Neither the runbook nor the command warns of it.
+Only [placement](../../src/control/README.md) says that any server with no taps is a spare's. Neither the runbook nor the command warns of it.
 
 **Cause.** `ClusterState::is_spare` goes by the taps that are registered now. `check_no_false_spare` stops a verifier whose certificate lists taps only when it first joins.
 Here the certificate lists them still.

@@ -11,7 +11,7 @@ All 25 of their verdicts stay readable, and go only 42 s later. With `30d`, thos
 It showed in 2 of 2 runs. The control, which sets the time first, passed.
 
 **Promise.** [Operations](../../docs/reference/operations.md#retention): the command "erases older verdicts at once".
-[The format](../../docs/internals/ledger-format.md#retention): a verdict is kept for the retention time, "and up to about an hour longer".
+[The format](../../src/ledger/README.md#retention): a verdict is kept for the retention time, "and up to about an hour longer".
 
 **Cause.** `expire` closes an open window by age only while its chain has a retention time. `ChainList::close_window` then dates the window by when it closes, not by its last verdict.
 By the code an open window holds up to 64 pages, and a restore's `skip_to` dates one anew too.

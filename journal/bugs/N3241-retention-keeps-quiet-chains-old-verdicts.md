@@ -8,7 +8,7 @@ Class: WRONG
 **How it showed.** Verdicts are kept for ever, which is the default. A chain has a few, falls idle for about a minute, and has one more. `retention 20s` then exits 0, and all the old ones stay (2 runs of 2).
 In the run that was timed they went after 30 s. With `30d`, a verdict from a year ago would stay 30 days more. If the chain stays idle they go at once (1 run). 518afbab has it too.
 
-**Promise.** [Operations](../../docs/reference/operations.md#retention): the command "erases older verdicts at once". [The format](../../docs/internals/ledger-format.md#retention): a verdict is kept "up to about an hour longer".
+**Promise.** [Operations](../../docs/reference/operations.md#retention): the command "erases older verdicts at once". [The format](../../src/ledger/README.md#retention): a verdict is kept "up to about an hour longer".
 
 **Cause.** It is what [N2841](N2841-retention-keeps-old-verdicts.md) left. `expire` closes a window by age only while its chain has a retention time, so until then one window may span months. It is erased whole, by the age of its last verdict.
 

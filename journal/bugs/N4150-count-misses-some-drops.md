@@ -7,7 +7,7 @@ Class: CLEAN
 
 **Cause.** The count compared counts and sums at markers. That needs one order at each end, and a lane that is quiet for 3 s. [No summary of fixed size can do without such luck](../counting-by-names.md).
 
-**Rule.** A tally names each packet, and each exit takes the oldest entry of its name. What is left over is told. [counting.md](../../docs/internals/counting.md) has it.
+**Rule.** A tally names each packet, and each exit takes the oldest entry of its name. What is left over is told. [counting.md](../../src/verify/counting.md) has it.
 
 | What was missed | Now | Test |
 |---|---|---|

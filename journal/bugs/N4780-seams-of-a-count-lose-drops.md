@@ -7,7 +7,7 @@ Class: CLEAN
 
 **Cause.** A count told no drop from before its checkpoint, and has no upper bound for its first few tenths of a second. At its end it left out each drop that might lie on either side.
 
-**Rule.** A count overlaps what came before it, and takes off what was told. It ends at a moment that no drop straddles. [counting.md](../../docs/internals/counting.md#handoff) has both.
+**Rule.** A count overlaps what came before it, and takes off what was told. It ends at a moment that no drop straddles. [counting.md](../../src/verify/counting.md#handoff) has both.
 
 **Wrong guesses.**
 - That the told drops are all that a core has. One that is proven waits some tenths of a second for its other half, and the saved core tells it after the spell. Our first form told those twice.

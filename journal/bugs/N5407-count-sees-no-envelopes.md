@@ -3,7 +3,7 @@
 Status: fixed
 Class: CLEAN
 
-**Found by.** A reviewer (a model), from a sentence in [the count's page](../../docs/internals/counting.md). It is of [N4150](N4150-count-misses-some-drops.md)'s kind, and had no entry.
+**Found by.** A reviewer (a model), from a sentence in [the count's page](../../src/verify/counting.md). It is of [N4150](N4150-count-misses-some-drops.md)'s kind, and had no entry.
 
 **How it showed.** One change reads `modify` in a chain that is judged in full, and nothing in one that is counted. That time has a `tap_blind` record, and is not vouched for. A link can bring a count about by a flood.
 

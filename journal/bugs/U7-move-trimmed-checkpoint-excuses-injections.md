@@ -11,7 +11,7 @@ A move with a trimmed checkpoint excuses injections for 6 s after a gap, and for
 
 **Partly fixed.** Names that are left out go into [filters](../no-exit-vanishes.md), so an ordinary move excuses only those (`Excuses.H903_U7_*`, `Excuses.H115_U7_*`).
 
-**What is left.** A checkpoint's filters weaken above 87,000 names, and no filter can follow a new key. [The manual](../../docs/internals/deciding.md#caps) has the figures. What they excuse is doubted, and never clean. It also makes 3 of 90,000 fresh `Histories` answer otherwise after a new key (17711831, 17713371 and 17720639, all with tiny caps). For the key, the overlap could last until the filters have expired, while new ones take both names. That was not tried.
+**What is left.** A checkpoint's filters weaken above 87,000 names, and no filter can follow a new key. [The manual](../../src/decide/README.md#caps) has the figures. What they excuse is doubted, and never clean. It also makes 3 of 90,000 fresh `Histories` answer otherwise after a new key (17711831, 17713371 and 17720639, all with tiny caps). For the key, the overlap could last until the filters have expired, while new ones take both names. That was not tried.
 
 **Test of what is open.** `Firewall.Open_U7_*`.
 

@@ -49,14 +49,14 @@ struct Tally {
   Counts tamperings;  // By kind. Packets that links lose are drops.
   Counts reported;    // Those found with the right kind, hop and connection.
   Counts excused;     // Those that a tap's trouble hid, or whose block has no verdict yet.
-  Counts oddities;    // What breaks no promise, by name. See docs/internals/lab.md.
+  Counts oddities;    // What breaks no promise, by name. See lab/README.md.
   uint64_t lost_by_taps = 0;
   uint64_t lost_by_lab = 0;
   uint64_t unjudged = 0;     // Packets still without a verdict, of which readers were warned.
   uint64_t shared_tags = 0;  // Packets in the flow of another connection with their tag.
   Histogram behind;          // Each spell for which a chain's reader was behind or cut off.
   Counts checked;            // What the second readers went through.
-  Counts violations;         // Broken promises, by name. See docs/internals/lab.md.
+  Counts violations;         // Broken promises, by name. See lab/README.md.
   std::vector<std::string> examples;
 
   void violation(const std::string& name, const std::string& example, uint64_t count = 1);

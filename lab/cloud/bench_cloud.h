@@ -4,7 +4,7 @@
 
 namespace cw::cloud {
 
-// `bench cloud`: docs/internals/lab.md.
+// `bench cloud`: lab/README.md.
 void add_bench_cloud(CLI::App& bench);
 
 }  // namespace cw::cloud

@@ -2,7 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
-// The commands that send real packets. docs/internals/lab.md describes them.
+// The commands that send real packets. lab/README.md describes them.
 namespace cw::lab {
 
 void add_demo(CLI::App& app);

@@ -55,7 +55,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Costs, cpu_seconds, sent_bytes, wire_bytes, f
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, hosts, host_seconds, local, spread, severed, flooding, shed,
                                    lateness, link_packets, link_messages, costs)
 
-// The figures of docs/internals/lab.md.
+// The figures of lab/README.md.
 nlohmann::ordered_json figures_of(const Summary& summary);
 
 // Those of a run without ChainWitness.

@@ -1,5 +1,5 @@
 /*
- * The restart rule of docs/internals/replication.md, for the spin model checker. Run it with check.sh.
+ * The restart rule of src/raft/README.md, for the spin model checker. Run it with check.sh.
  *
  * A replica that restarts is recovering, and its disk may have lost any part of its log and term. A quorum
  * is a majority of replicas that are not recovering, or else every replica, if the recovering ones among them

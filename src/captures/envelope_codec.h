@@ -20,7 +20,7 @@ inline bool ends_round(const tap::Manifest& manifest) {
 // A reader has the packets too, so the list need not name them.
 void sort_as_listed(std::span<Enveloped> packets);
 
-// The lists of envelopes in a manifest (docs/internals/timing.md). One codec writes or reads all of a
+// The lists of envelopes in a manifest (cli/manifest_file.h). One codec writes or reads all of a
 // file's lists, in order. They hold no IP addresses.
 class EnvelopeCodec {
  public:

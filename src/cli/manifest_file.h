@@ -12,9 +12,38 @@
 #include "os/draft_file.h"
 #include "tap/run_codec.h"
 
-// The file that `tag` writes for `verify`: a tagger's log (docs/internals/timing.md). Its times are
+// The file that `tag` writes for `verify`: a tagger's log. Its times are
 // those of a verify::SteadyClock that reads the input; each round's wall offset turns them into the tagged
 // capture's. Every error names the file.
+//
+// It begins with `CWMANIF` and the version byte 5. Records follow, each a 4-byte length, a
+// CRC-32 (started from 1) and that many bytes. Numbers are little-endian.
+//
+// Older versions are still read. They name no digest and list no envelopes, and 1 to 3 have another timing
+// code.
+//
+// Record | Holds:
+// - First | 8 bytes derived from the key, to tell a wrong one; the 8-byte log id; a varint length and the
+//   chain's settings (`proto/chain.proto`), without the key; a byte 1, absent up to 0.2.0, which says that
+//   digests leave out MPLS, PPPoE and switch tags and that flows are inner connections; a varint length and
+//   the name of the digest, `aes-1`; and, absent in older files, a varint count of the tagged capture's
+//   frames and an 8-byte keyed sum of their digests and health
+// - Each run | The run as in run_codec.h, with times coded against 0. If it ends a round, the round's
+//   envelopes follow.
+// - Last | Nothing. A file without it was cut short.
+//
+// An envelope is what the digest leaves out. A round's are listed by rising tag, and each connection's in the
+// order sent. The list names no packet or connection.
+//
+//   list = (var row number, new row?, var packets)*
+//   new row = var mask, var column*      the columns that differ from the last new row's
+//
+// A row is new if its number is the next unused one. After 16,384 rows, the numbers start again. A column is
+// 0 if the frame lacks that part, and else its value plus 1. The 18 columns are TTL, the tunnel's TTL, DSCP,
+// ECN, the tunnel's traffic class, VLANs, both link addresses (twice), the link header, its labels, sender
+// and receiver; and padding, trailer and trailer size, as padded before and after tagging. From the VLANs on,
+// all but the sizes are CRC-32s (`src/captures/uncovered.cc`). The lists add up to 1.5 bytes a packet on the
+// public captures, and next to nothing where all packets have one envelope.
 namespace cw::cli {
 
 struct ManifestHeader {

@@ -13,7 +13,7 @@
 namespace cw::decide {
 
 // The names of the packets that are inside one hop, over all its instances. It finds the hop's drops and
-// injections, and vouches for nothing. See docs/internals/counting.md.
+// injections, and vouches for nothing. See src/verify/counting.md.
 //
 // Each exit takes the oldest entry of its name, and entries fall due in the order in which they came. No
 // other pairing leaves fewer over, so what is left over is never more than the hop has done.

@@ -3,7 +3,7 @@
 #include "ledger/protocol.h"
 
 // Every byte of a command is sent five times, and most appends have only a verdict or two, so protobuf's tags
-// and lengths would be a fifth of them. docs/internals/ledger-format.md gives the bytes.
+// and lengths would be a fifth of them. src/ledger/README.md gives the bytes.
 namespace cw::ledger {
 
 inline constexpr int kMaxWrites = 256;  // In a command.

@@ -10,7 +10,41 @@
 #include "base/verdict.h"
 
 // A page is a string of verdicts, each written as its difference from the one before. Batches travel as
-// pages and are stored as pages. docs/internals/ledger-format.md gives the bytes.
+// pages and are stored as pages.
+//
+// One byte of version, then verdicts to its end. A difference is from the verdict before it, or from zero for
+// the first, as a zigzag varint. Times are microseconds. A text is a varint length and bytes.
+//
+// Field | Present | Form:
+// - flags | always | bits 0-1 the outcome; bits 2-7 say which parts follow
+// - log, settings version | bit 2, when either changes | 8 bytes, varint
+// - flow, block | always | differences
+// - packets | always | varint
+// - first time | always | difference
+// - last time | always | difference from the first time
+// - rare parts | bit 7 | one or two bytes of flags, each followed by its parts: see below
+// - policy drops, policy sends | bit 3 | varints
+// - reason | bit 4 | a byte: bits 0-4 the reason, 5 intact, 6 open-ended, 7 a text follows that names the tap
+// - connection | bit 5 | family, protocol, two addresses, two ports
+// - findings | bit 6 | a count; for each a byte (bits 0-1 the kind, 2-4 `explained_by` as nat, normalize and
+//   reject, 5 sequels follow, 6 alternatives follow, 7 a connection follows), packets, sequels, place,
+//   connection, alternatives
+// - alternatives | bit 6 of a finding | a count; for each a byte for the kind, and a place
+//
+// Bit | In the first byte of the rare parts | In the second:
+// - 0 | two varints: the range's blocks before and after | a varint: `trailers`
+// - 1 | a text: `dropped_by` | a varint: `link_talk`
+// - 2 | a varint: `policy_changes` | the block shows no connection, though its flow has one
+// - 3 | `carried_by_neighbour` | each finding ends with a byte that has all of `explained_by`
+// - 4 | a varint: the packets that a silent function kept | two bytes: the service of its first packet
+// - 5 | two varints: the packets that were kept before the first that passed, and for how many microseconds |
+//   two varints: `waited_us`
+// - 6 | the same, after the last that passed | the findings are followed by a byte for each: 1 for
+//   `congestion`
+// - 7 | the second byte follows these parts | `dates_unknown`
+//
+// `dropped_by` is written only when it changes, and holds for every later verdict that has policy drops.
+// Version 1 has no rare parts and no alternatives.
 namespace cw::ledger {
 
 // A page's first byte. Version 1 lacks ranges, alternatives and `dropped_by`, and is still read.

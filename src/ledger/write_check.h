@@ -5,7 +5,7 @@
 #include "ledger/protocol.h"
 
 // What a verifier may ask a ledger to save. All that passes can be applied, and shown, in bounded time and
-// memory. docs/internals/ledger-format.md lists the limits.
+// memory. src/ledger/README.md lists the limits.
 namespace cw::ledger {
 
 // Of a command's verdicts, by bytes_at_most(). A verifier's largest batch is well below it.

@@ -6,7 +6,7 @@
 #include "base/wire.h"
 #include "packet/sighting.h"
 
-// Lists of envelopes (docs/internals/tap-protocol.md). A repeat costs nothing, and a new TTL two bytes.
+// Lists of envelopes (run_codec.h has the bytes). A repeat costs nothing, and a new TTL two bytes.
 namespace cw::tap {
 
 void write_envelopes(Writer& out, std::span<const Envelope> envelopes);

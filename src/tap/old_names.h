@@ -7,7 +7,7 @@
 namespace cw::tap {
 
 // The names of the packets that a function which may drop has held for more than a moment, and may yet let
-// go. It errs only by having too many. See docs/internals/counting.md.
+// go. It errs only by having too many. See src/verify/counting.md.
 //
 // `entered` is the digest with which the packet `left` seems to have entered.
 class OldNames {

@@ -3,7 +3,67 @@
 #include "tap/pull.h"
 #include "tap/run_codec.h"
 
-// The messages of pull.h, in the format of docs/internals/tap-protocol.md.
+// The messages of pull.h.
+//
+// `u8`, `u24`, `u32`, `u40`, `u48`, `u56` and `u64` are little-endian. `var` is a base-128 varint, and `zig`
+// a zigzag one. `[x]` is a `var` count and that many `x`. `x?` is present only if a flag says so. `ago` is a
+// `zig` of nanoseconds before the answer's `now`. A message of another version, or with bytes missing, is
+// refused. Bytes left over are ignored, so a later release can add fields at the end.
+//
+//   pull       = u8 version, u64 session, var sequence, u8 kind, [key] unsubscribe,
+//                [position, var (settings version + 1), var tallying] subscribe, [position] release,
+//                [question], [report], [var chain, zig until, var rate] orders, [limits], var wait in ms,
+//                placing, [var chain step]?
+//   limits     = var chain, var harmful hold, var its max_delay, var longest datagram
+//                (microseconds and bytes; 0 if not known)
+//   placing    = var reader, and unless that is 0: zig time, zig offset, zig error,
+//                zig (long ago - doubt until)
+//   report     = var chain, var round's first number,
+//                var (read bits * 8 + mostly blocked * 4 + final * 2 + confirmed), var sent bits,
+//                var delivered, var noise_us
+//   key        = var chain, var (function * 2 + side)
+//   position   = key, u64 log, var run
+//   question   = position, var (sums * 2 + shares)
+//                (0 asks for the run in full, and 1 for its round's shares)
+//
+//   answer     = u8 version, u64 boot, zig now, ago through, u8 flags, zig wall offset?, ago woke?,
+//                u64 machine?, [lapse], [news], [evidence]
+//   lapse      = u8 (kind * 2 + side), ago to, zig (to - from), var packets, var chain
+//   evidence   = question, details, [u48 sum]
+//
+// A pull of kind 0 is a sweep, one of kind 1 has only questions, and one of kind 2 ends with the chains that
+// it is for. In an answer, flag bit 0 says that it was full. Bit 1 marks the wall offset, which a tagger
+// always sends, so that strays are dated by its clock too. Bit 2 marks `woke`, which a tap sends once its
+// machine has been suspended: it last slept before that time. Bit 4 marks the name of its machine's boot,
+// which the first answer of a session has. With bit 5 each news is followed by a `var`: how far short of
+// 1,600 bytes the longest datagram is that an inline tap's links take. The verifier gives the chain's least
+// to its taggers. With bit 3 each news is then followed by `[tally]`. A subscription asks for tallies with a
+// `tallying` of marks + 1.
+//
+//   tally      = u8 (0 plain, 1 evicted, 2 tied), var aliases, [var packets, ago first, ago last],
+//                and unless evicted: name for each packet, alike until all are covered,
+//                [u56 header, u56 as on a routed link], ties?
+//   name       = u56 digest, u8 marks
+//   alike      = var (packets * 8 + unentered * 4 + health), var (envelope xor the last one)
+//
+// News:
+// News is sorted by key, and coded against the news before it; the first, against chain 0 and function 0.
+//
+//   news       = u8 flags, var chain step?, u8 function?, start?, ago through?, runs
+//   start      = u64 log, var (settings version * 2 + continues), var run, ago since, var blocks closed
+//                before that run, placing,
+//                var instances version
+//
+// Flag bit | Meaning:
+// - 0 | The side: into the function, or out of it
+// - 1, 2 | The chain step, or the function, is present
+// - 3, 4 | A start, or a `through`, is present. A start with log 0 says that the tap no longer serves the
+//   chain
+// - 5 | Mirrored: there are as many runs as in the news before, each equal to its like there less the absent
+//   packets. Each is one byte, whose high and low halves are the milliseconds by which its first and last
+//   times are later
+// - 6, if mirrored | Each of those bytes is followed by the run's own `u48` sum of envelopes
+// - 6, 7 | Unless mirrored, the number of runs; 3 means that a `var` count follows
 namespace cw::tap {
 namespace {
 

@@ -7,7 +7,7 @@
 #include "tap/packed_packets.h"
 
 // What a tap gives in place of a run to a verifier that has no time to judge each packet. See
-// docs/internals/counting.md.
+// src/verify/counting.md.
 namespace cw::tap {
 
 // What a reader wants tallied.

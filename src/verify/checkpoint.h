@@ -15,7 +15,90 @@
 #include "verify/recover/span.h"
 #include "verify/told_drops.h"
 
-// What a chain's next owner needs, as the ledger stores it. docs/internals/handoff.md has the formats.
+// What a chain's next owner needs, as the ledger stores it.
+//
+// Numbers are little-endian base-128 varints unless a size is given. Times are zigzag-coded. A text is its
+// length and its bytes.
+//
+// Mark:
+// - format | 1 byte: 2
+// - tagger's log id | 8 bytes
+// - settings version, next block of the log, next pool block, next stray block
+// - a time before which no block without a verdict began | milliseconds since 1970
+// - how long owners have worked on a backlog without deciding a block | seconds
+// - while there is no log id, and only if not 0: how long the chain has had owners, up to a minute |
+//   milliseconds
+// - with a log id, and only if there are any: the shortest holds that have lost packets, and the `max_delay`
+//   of that time | microseconds
+//
+// Mark 1 has one more number before its time, which is that of the last packet decided, and none after it.
+//
+// Checkpoint:
+// - format | 1 byte: 7
+// - the oldest settings version that a replay needs, and how many taps' clocks are noted
+// - if any: a moment on the mark's wall clock, the error, how long before that a standstill was found, or -1,
+//   and how far behind it the verifier's wall clock was; for each tap, the low 4 bytes of its boot id, and
+//   how far behind that its clock was; if the taps share a machine, the same for the ledger's replicas
+//   elsewhere | milliseconds
+// - the number of sources, times 4, plus 2 if the chain has had instances, plus 1 if there are only cursors |
+//   A source is one instance's log at one point.
+// - with instances: their version; each source, and whether it is written off; a count, and each source that
+//   has just left, with how much longer the core allows for it | 2 bytes a source (instance, point), 1 a
+//   flag; milliseconds
+// - for each point: its log id, and the run to read from | 8 bytes, and a number
+// - and unless only cursors: how many runs on, and at which sighting, the core goes on; its present on the
+//   tap's clock, less that of the point before; the error | milliseconds
+// - unless only cursors: the core's place for the tagger's first packet, and from format 7 how many runs
+//   earlier a count begins | Format 5 has one time in place of the next two rows. Unless that is 0, its core
+//   is not used.
+// - likewise, for each point that has either: its number from 1; the later log that the core is in, or 0; a
+//   count, and the end of each queue's count that has explained drops, with how many. Then 0. | In a later
+//   log, the run at which the core goes on counts from 0.
+// - likewise: the version whose key names the core's packets, and that of the next key, or 0. With one: its
+//   age, how long ago the last packet had no name by it, and three lists of former and new names |
+//   milliseconds; digests, envelopes and tags
+// - the core | a text, as `Core::save` writes it
+// - which lists follow | 1 byte: 1 notes, 2 findings, 4 strays, 8 recorded times, 16 leftovers, 32 counted
+//   cursors, 64 told drops
+// - with notes or findings: the core's present on the wall clock, and how long before that the oldest open
+//   block began | milliseconds
+// - the place before which blocks are `no_evidence`, since their notes were too many or a run of the tagger's
+//   was lost; or 0
+// - notes: a count, and for each its block's first place times 2, plus 1 if a tag follows; the tag; the notes
+//   | 4 bytes a tag
+// - findings that await their name or block: a count, and for each the finding, flags, the tagger's place and
+//   tag if flag 1, the point and instance, its tag there, and four times from the core's present | flags: 1
+//   has a packet, 2 it can be no other, 4 needs a name; nanoseconds
+// - strays: a count, and for each two times and its notes | nanoseconds since 1970
+// - recorded times: a count, and for each point until when its lapses have their strays | nanoseconds on its
+//   clock
+// - leftovers of earlier paths: a print of the key; a count, and for each the function that blocked them and
+//   its witness, or two empty texts for missing packets, how long they may come out, how long any other may,
+//   up to 1,024 names, and from format 7 the selectors that a function's others fit | milliseconds
+// - how far the logs have been counted: a count, and for each source its point, instance, log, run and time |
+//   nanoseconds on its tap's clock
+// - told drops: a time before which any may have been told; a count, and for each a time by which they
+//   entered, the hop (plus 128 for injections) and the packets; then such a list of what a count has told
+//   ahead | milliseconds from the count's present, or else the core's. Without the list, none was told in 4
+//   s.
+//
+// Notes:
+// - which parts follow | 1 byte: 1 findings, 2 policy drops, 4 a doubt, 16 counts; 8 says that a packet was
+//   harmed
+// - findings: how many blocks before and after; a count, and for each its kind, packets, place, whether it
+//   has a connection (1) and is congestion (2), that connection, `explained_by`, sequels, and a count of
+//   other kinds and places | 1 byte for each kind, flag and `explained_by`
+// - policy drops: a count, and for each a function and a number
+// - a doubt: its reason and place | 1 byte and a text
+// - counts: stray packets, policy sends, packets that a silent function kept
+//
+// With several taggers, bit 7 of the byte that says which lists follow is set, and the checkpoint ends with a
+// count and one more checkpoint for each further tagger, which has only notes, findings and strays. The place
+// then has the core's place for each tagger's first packet. The mark has format 4: a count, each further
+// tagger's mark up to its time, and then what format 2 has. Each begins with a byte for its tagger's number.
+// Format 3 lacks that, and has them in order from 1.
+//
+// Checkpoints 1 to 4 are read for their settings version, log ids and runs, and 4 for its clocks too.
 namespace cw::verify {
 
 // What has been decided. A replay reports no block up to here.

@@ -16,7 +16,7 @@
 namespace cw::verify {
 
 // Turns one chain's tallies into findings by count, while a ChainVerifier would be too slow or too large. It
-// gives no block a verdict. It does no I/O and reads no clock. See docs/internals/counting.md.
+// gives no block a verdict. It does no I/O and reads no clock. See src/verify/counting.md.
 //
 // Sources, offsets and errors are as in ChainVerifier.
 class CoarseVerifier {

@@ -8,7 +8,7 @@
 #include "base/time.h"
 
 // A signed export: a header, a stretch of one chain's list, and a seal, as one JSON object a line.
-// A monthly report is signed in the same way, and is all header. See docs/internals/file-formats.md.
+// A monthly report is signed in the same way, and is all header. See docs/reference/export.md.
 namespace cw::node::tenant {
 
 inline constexpr int kExportFormat = 1;

@@ -5,7 +5,7 @@
 
 #include "base/time.h"
 
-// What one gateway allows. docs/reference/api.md states these.
+// What one gateway allows. src/gateway/README.md states these.
 namespace cw::node::tenant {
 
 // A gateway that cannot hear group 0 asks the verdict groups this often which tokens are withdrawn.

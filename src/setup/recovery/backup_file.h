@@ -9,7 +9,21 @@
 #include "raft.pb.h"
 #include "raft/types.h"
 
-// A backup on disk. docs/internals/file-formats.md has the format.
+// A backup on disk.
+//
+// A whole backup has version 1, and one taken `--since` another has version 2. Numbers are little-endian.
+//
+// Part | Form:
+// - Title | `ChainWitness backup `, the version and a line feed
+// - Time | 8 bytes: nanoseconds since 1970
+// - Base | In version 2: the last 32 bytes of the backup that has the rows which the chunks name as
+//   `left_out`
+// - Pieces | For each, its length and its group in 4 bytes each, then a `Chunk` of `proto/raft.proto`. Groups
+//   may alternate. A chunk numbered 0 begins its group again, and only the last copy of a group counts.
+// - End | 8 zero bytes, then the 32-byte BLAKE2b of all before
+//
+// The command reads the pieces from `GET /v1/operator/backup/GROUP/COPY/PIECE`, where `COPY` is any number
+// that names this copy. To leave rows out, it POSTs a `ChunkRequest` for piece 0.
 namespace cw::node {
 
 struct BackupLabel {

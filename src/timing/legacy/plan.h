@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-// The timing code of manifests 1 to 3, as docs/internals/old-manifests.md gives it. Only `verify` meets it.
+// The timing code of manifests 1 to 3, as src/timing/legacy/README.md gives it. Only `verify` meets it.
 namespace cw::timing::legacy {
 
 // How one MAC is carried. The tagger chooses it and the manifest records it.

@@ -25,7 +25,7 @@ struct Cause {
 };
 
 // Puts every trouble of a chain's taps as a gap, and keeps those until the core takes them.
-// docs/internals/recovering.md has the table. Times are on the timeline, and widened by their errors.
+// src/verify/recover/README.md has the table. Times are on the timeline, and widened by their errors.
 class Gaps {
  public:
   explicit Gaps(const pb::Chain& chain);

@@ -1,6 +1,6 @@
 """N3080 and N3081. A flood on other chains costs a quiet chain its records at a paused witness, and hides its drops.
 
-docs/internals/tap-protocol.md: "other chains keep their records, unless they send megabytes while the tap is paused".
+src/tap/README.md: "other chains keep their records, unless they send megabytes while the tap is paused".
 
 The quiet chain has 100 small packets a second. Its witness is paused for 2 s. In the first, other chains of the
 trunk carry 54 MB. In the second, the function drops 20 of the quiet chain's packets.
