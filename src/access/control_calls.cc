@@ -56,7 +56,7 @@ void inspect_sync(const raft::Host& host, control::CertificateClock& clock, cons
 }
 
 bool is_operators(const pb::ControlCommand& command) {
-  return !command.has_seed() && !command.has_decisions() && !command.has_starts() &&
+  return !command.has_seed() && !command.has_decisions() && !command.has_starts() && !command.has_join() &&
          !command.has_set_certificate_time() && !command.has_restatement() && command.apply().nodes().empty();
 }
 

@@ -57,6 +57,7 @@ constexpr auto kRules = std::to_array<Rule>({
     {control::kJuniorSync,    "sync through it",       kTap,        kTap | kVerifier, Rule::kWhole, Rule::kOwnServer},
     {control::kInTouch,       "see if it is in touch", kTap,        kTap | kVerifier, Rule::kWhole, Rule::kOwnServer},
     {control::kStanding,      "show its standing",     kGateway,            kLedger, Rule::kInspected},
+    {control::kJoin,          "pass on a join",        kGateway,            kLedger},
     {control::kRenew,         "renew a certificate",   kAnyNode,            kLedger, Rule::kInspected, Rule::kAny},
 });
 // clang-format on

@@ -166,6 +166,7 @@ Result<int> admit(OperatorClient& client, const std::string& server, const std::
 }
 
 void add_server(CLI::App& server) {
+  add_invite(server);
   const auto name = std::make_shared<std::string>();
   const auto settings = std::make_shared<std::string>();
   CLI::App& out =
@@ -236,7 +237,8 @@ void add_retention(CLI::App& command) {
 
 void add_cluster_commands(CLI::App& app) {
   add_node(*app.add_subcommand("node", "Drain, undrain and remove nodes")->require_subcommand(1));
-  add_server(*app.add_subcommand("server", "Expel servers, and admit them again")->require_subcommand(1));
+  add_server(*app.add_subcommand("server", "Invite servers, expel them, and admit them again")
+                  ->require_subcommand(1));
   add_retention(*app.add_subcommand("retention", "Show or set how long verdicts are kept"));
 }
 

@@ -11,6 +11,8 @@ void add_push_commands(CLI::App& app);
 void add_key_commands(CLI::App& app);  // Also audit.
 void add_sign_in_commands(CLI::App& app);
 void add_cluster_commands(CLI::App& app);  // node and retention.
+void add_invite(CLI::App& server);
+void add_join(CLI::App& app);
 void add_status(CLI::App& app);
 void add_recovery_commands(CLI::App& app);  // backup, restore and write-off.
 
@@ -20,6 +22,7 @@ inline void add_operator_commands(CLI::App& app) {
   add_port_commands(app);
   add_tenant_commands(app);
   add_cluster_commands(app);
+  add_join(app);
   add_recovery_commands(app);
 }
 

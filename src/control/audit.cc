@@ -82,8 +82,8 @@ void describe_for_audit(pb::ControlCommand& command) {
   google::protobuf::TextFormat::Printer printer;
   printer.SetSingleLineMode(true);
   printer.SetUseUtf8StringEscaping(true);
-  printer.RegisterFieldValuePrinter(pb::AccessKey::descriptor()->FindFieldByName("expires"),
-                                    new TimePrinter(format_time));
+  for (const auto* expiring : {pb::AccessKey::descriptor(), pb::Invitation::descriptor()})
+    printer.RegisterFieldValuePrinter(expiring->FindFieldByName("expires"), new TimePrinter(format_time));
   for (const char* name : {"retention", "history"}) {
     printer.RegisterFieldValuePrinter(pb::RetentionChange::descriptor()->FindFieldByName(name),
                                       new TimePrinter(format_duration));

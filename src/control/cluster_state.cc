@@ -16,6 +16,7 @@ constexpr char kTrail = '}';  // The last, so that load() need not read it.
 constexpr char kAnswered = 'a';
 constexpr char kChain = 'c';
 constexpr char kGroup = 'g';
+constexpr char kInvitation = 'i';
 constexpr char kNode = 'n';
 constexpr char kSettings = 's';
 constexpr char kTenant = 't';
@@ -83,6 +84,8 @@ bool ClusterState::load_record(std::string_view key, const std::string& value) {
     }
     case kGroup:
       return groups_[raft::read_ordered(name)].ParseFromString(value);
+    case kInvitation:
+      return invitations_[name].ParseFromString(value);
     case kNode:
       return nodes_[name].ParseFromString(value);
     case kSettings:
@@ -277,6 +280,13 @@ void ClusterState::put(pb::Expulsion expulsion) {
   const char kind = expulsion.whole_server() ? 's' : expulsion.moved() ? 'm' : 'n';
   unsaved_.put(key_of(kExpulsion, kind + expulsion.name()), expulsion.SerializeAsString());
   trust_.put(expulsion);
+}
+
+void ClusterState::put(pb::Invitation invitation) {
+  const std::string server = invitation.holder().server();
+  ++revision_;
+  unsaved_.put(key_of(kInvitation, server), invitation.SerializeAsString());
+  invitations_[server] = std::move(invitation);
 }
 
 void ClusterState::put(pb::ChainRecord record) {

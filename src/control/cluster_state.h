@@ -62,6 +62,7 @@ class ClusterState {
   const std::map<std::string, pb::TenantRecord>& tenants() const { return tenants_; }
   uint64_t tenants_revision() const { return tenants_revision_; }  // None has changed since.
   const std::map<uint32_t, pb::Group>& groups() const { return groups_; }
+  const std::map<std::string, pb::Invitation>& invitations() const { return invitations_; }  // By server.
 
   // The stamp of the last restore, or 0: incarnation.h.
   uint64_t incarnation() const {
@@ -125,6 +126,7 @@ class ClusterState {
   void put(pb::TenantRecord tenant);
   void put(pb::Group group);
   void put(pb::Expulsion expulsion);
+  void put(pb::Invitation invitation);
   void put(pb::ChainRecord record);  // A new chain must have the next id.
   void erase_node(const std::string& name);
   void remember_answer(uint64_t command, const pb::ControlResult& result);
@@ -169,6 +171,7 @@ class ClusterState {
   std::map<std::string, pb::NodeRecord> nodes_;
   std::map<std::string, pb::TenantRecord> tenants_;
   std::map<uint32_t, pb::Group> groups_;
+  std::map<std::string, pb::Invitation> invitations_;
   std::deque<pb::ChainRecord> chains_;
   std::map<ChainId, size_t> runs_;  // Where each run of consecutive ids begins in `chains_`.
   std::unordered_map<uint32_t, std::string> vni_owners_;

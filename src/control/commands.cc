@@ -7,6 +7,7 @@
 #include "control/audit.h"
 #include "control/earlier.h"
 #include "control/edit.h"
+#include "control/joining.h"
 #include "control/kept_bindings.h"
 #include "control/keys.h"
 #include "control/ports.h"
@@ -313,6 +314,10 @@ Status dispatch(Edit edit) {
       return expel_server(edit, command.expel_server());
     case Command::kAdmit:
       return admit(edit, command.admit());
+    case Command::kInvite:
+      return invite(edit, command.invite());
+    case Command::kJoin:
+      return use_invitation(edit, command.join());
     case Command::kSetCertificateTime:
       if (command.has_certificate_time_was() && command.certificate_time_was() != edit.state.trust().time())
         return {};

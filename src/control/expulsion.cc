@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "control/edit.h"
 #include "control/groups.h"
+#include "control/joining.h"
 #include "control/keys.h"
 
 namespace cw::control {
@@ -51,7 +52,7 @@ NodeNames nodes_on(const ClusterState& state, const std::string& server) {
 }
 
 bool was_ever_seen(const ClusterState& state, const std::string& server) {
-  return state.trust().expulsions().contains({true, server}) ||
+  return state.trust().expulsions().contains({true, server}) || state.invitations().contains(server) ||
          std::ranges::any_of(state.nodes(), [&](const auto& node) {
            return std::ranges::count(node.second.past().machines(), server, &pb::NodeRecord::Former::server) >
                   0;
@@ -221,6 +222,13 @@ Status admit(Edit edit, const pb::Admission& admission) {
   ClusterState& state = edit.state;
   std::vector<Trust::Key> keys{{true, admission.server()}};
   for (const std::string& node : admission.nodes()) keys.push_back({false, node});
+  const auto is_out = [&](const Trust::Key& key) {
+    const auto found = state.trust().expulsions().find(key);
+    return found != state.trust().expulsions().end() && !found->second.has_admitted_from();
+  };
+  if (admission.enrolment() != 0 && std::ranges::any_of(keys, is_out)) {
+    if (Status later = check_past_invitations(state, admission); !later) return later;
+  }
   bool was_out = false;
   for (const Trust::Key& key : keys) {
     const auto found = state.trust().expulsions().find(key);

@@ -25,6 +25,7 @@ inline constexpr Method kAudit = 88;        // AuditQuery -> AuditPage
 inline constexpr Method kChanges = 89;      // ChangeQuery -> ChangeList
 inline constexpr Method kTurn = 90;         // An empty message -> Turn
 inline constexpr Method kRevision = 91;     // An empty message -> Mark, past every confirmed change
+inline constexpr Method kJoin = 97;         // JoinRequest -> JoinAnswer
 
 // Served by verifiers, to the controller.
 inline constexpr Method kProbe = 65;  // Both are empty.

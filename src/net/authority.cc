@@ -90,6 +90,24 @@ KeyPair KeyPair::generate() {
   return {to_pem(write_private_key, key.get()), to_pem(PEM_write_bio_PUBKEY, key.get())};
 }
 
+Result<KeyPair> KeyPair::load(const std::string& private_key) {
+  const PrivateKey key(PEM_read_bio_PrivateKey(reading(private_key).get(), nullptr, nullptr, nullptr),
+                       EVP_PKEY_free);
+  if (!key) return fail(Code::kInvalid, "the saved key is damaged: {}", take_openssl_error());
+  return KeyPair{private_key, to_pem(PEM_write_bio_PUBKEY, key.get())};
+}
+
+bool is_node_key(const std::string& pem) {
+  // With a passphrase, so that an encrypted text asks the terminal for none.
+  const PrivateKey key(PEM_read_bio_PUBKEY(reading(pem).get(), nullptr, nullptr, const_cast<char*>("")),
+                       EVP_PKEY_free);
+  std::array<char, 32> curve{};
+  if (key) EVP_PKEY_get_group_name(key.get(), curve.data(), curve.size(), nullptr);
+  ERR_clear_error();
+  return std::string_view(curve.data()) == SN_X9_62_prime256v1 &&
+         to_pem(PEM_write_bio_PUBKEY, key.get()) == pem;
+}
+
 Result<Authority> Authority::create() {
   Authority authority;
   authority.key_ = new_key();

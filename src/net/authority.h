@@ -16,6 +16,7 @@ inline constexpr Nanos kDefaultCertificateLife = kSecond * 3600 * 24 * 7;
 // In PEM.
 struct KeyPair {
   static KeyPair generate();
+  static Result<KeyPair> load(const std::string& private_key);
 
   std::string private_key;
   std::string public_key;
@@ -52,6 +53,9 @@ class Authority {
   std::shared_ptr<X509> certificate_;
   std::shared_ptr<EVP_PKEY> key_;
 };
+
+// Whether it is a public key of the kind that KeyPair::generate() makes.
+bool is_node_key(const std::string& pem);
 
 // Whether the text holds one certificate, and Authority::create() made that.
 bool is_cluster_authority(const std::string& pem);

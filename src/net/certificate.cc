@@ -35,6 +35,13 @@ pb::Identity identity_in(const X509* certificate) {
   return parsed ? identity : pb::Identity();
 }
 
+pb::Identity identity_in(const std::string& pem) {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> text(BIO_new_mem_buf(pem.data(), pem.size()), BIO_free);
+  const std::unique_ptr<X509, decltype(&X509_free)> certificate(
+      PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr), X509_free);
+  return certificate ? identity_in(certificate.get()) : pb::Identity();
+}
+
 bool add_identity(X509* certificate, const pb::Identity& identity) {
   Text::Printer printer;
   printer.SetSingleLineMode(true);

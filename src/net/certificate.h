@@ -13,6 +13,7 @@ namespace cw::io {
 
 // Empty if the certificate holds none.
 pb::Identity identity_in(const X509* certificate);
+pb::Identity identity_in(const std::string& pem);
 
 // Returns whether it worked.
 bool add_identity(X509* certificate, const pb::Identity& identity);

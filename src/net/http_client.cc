@@ -4,6 +4,7 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/url/parse.hpp>
+#include <cassert>
 #include <set>
 
 #include "base/text.h"
@@ -199,7 +200,10 @@ class CurlClient final : public Client {
       set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body.size()));
       set(CURLOPT_POSTFIELDS, body.data());
     }
-    if (!options_.authority.empty()) {
+    if (options_.believes_nobody) {
+      set(CURLOPT_SSL_VERIFYPEER, 0L);
+      set(CURLOPT_SSL_VERIFYHOST, 0L);
+    } else if (!options_.authority.empty()) {
       set(CURLOPT_CAINFO, options_.authority.c_str());
       set(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
     }
@@ -262,6 +266,7 @@ class CurlClient final : public Client {
 }  // namespace
 
 Result<std::unique_ptr<Client>> Client::open(Options options) {
+  assert(options.token.empty() || !options.believes_nobody);
   if (options.urls.empty()) return fail(Code::kInvalid, "no server was given");
   if (!std::ranges::all_of(options.token, [](unsigned char c) { return std::isgraph(c); })) {
     return fail(Code::kInvalid, "the token has a space or another character that no token has");

@@ -27,6 +27,10 @@ class Client {
 
     // If set, a server is sent nothing until this has once succeeded for its URL. Its error names the server.
     std::function<Status(const std::string& url)> approve;
+
+    // For requests that hold no secret, and answers that prove themselves. No certificate is then checked,
+    // and there may be no token.
+    bool believes_nobody = false;
   };
 
   // Gets each line without its newline. Returns whether to go on.

@@ -21,6 +21,7 @@
 #include "push/courier.h"
 #include "setup/cache_file.h"
 #include "setup/founding.h"
+#include "setup/join.h"
 #include "setup/owner.h"
 #include "setup/recovery/token_reset.h"
 #include "setup/recovery/write_offs.h"
@@ -134,7 +135,9 @@ class RunningNode {
   }
 
   Status start_ledger(Membership membership) {
-    if (Status serving = serve_renewals(*runtime_, data_, node_.name); !serving) return serving;
+    const Result<io::Authority> authority = load_signer(data_, node_.name);
+    if (!authority) return authority.error();
+    serve_renewals(*runtime_, *authority);
     const uint64_t incarnation = runtime_->identity().incarnation();
     if (Status opened = keep(store_, open_store(data_, node_.name, incarnation)); !opened) return opened;
     service_ =
@@ -145,6 +148,7 @@ class RunningNode {
     auto& ledger = static_cast<LedgerNode&>(*service_);
     ledger.watch_disk(data_.store(node_.name), *store_);
     keep_reclaiming(ledger);
+    serve_joins(*runtime_, ledger.host(), ledger.client(), *authority, runtime_->identity().life());
     take_write_offs(*runtime_, ledger.host(), data_.write_offs(node_.name));
     take_token_resets(*runtime_, ledger.client(), data_.token_reset(node_.name));
     return {};
@@ -156,6 +160,9 @@ class RunningNode {
   }
 
   Status start_gateway(Membership membership) {
+    const auto authority = io::read_file(data_.authority());
+    if (!authority) return authority.error();
+    membership.authority_hash = control::hash_authority(*authority);
     pulse_.emplace(*runtime_, data_.pulse(node_.name));
     membership.pulse = pulse_->load();
     membership.save_pulse = [this](const std::string& pulse) { pulse_->save(pulse); };

@@ -26,8 +26,10 @@ struct DataFolder {
   Path authority_unfinished() const { return root / "authority-unfinished"; }  // While it is replaced.
   Path founding() const { return root / "founding"; }  // A hash of the settings that count only at first.
   Path setup_lock() const { return root / "setup.lock"; }
-  Path owner() const { return root / "owner"; }      // owner.h
-  Path cluster() const { return root / "cluster"; }  // This and the next four: incarnation_files.h.
+  Path join_key() const { return root / "join.key"; }  // From a join's first try until it is complete.
+  Path joined() const { return root / "joined"; }      // Names the token of the last that was.
+  Path owner() const { return root / "owner"; }        // owner.h
+  Path cluster() const { return root / "cluster"; }    // This and the next four: incarnation_files.h.
   Path incarnation() const { return root / "incarnation"; }
   Path restoring() const { return root / "restoring"; }  // The next incarnation's set-up, until it is whole,
   Path restored() const { return root / "restored"; }    // and then until it is in place.

@@ -3,11 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "base/text.h"
-#include "control/token.h"
+#include "control/join_token.h"
 #include "os/files.h"
 #include "setup/cache_file.h"
 #include "setup/founding.h"
-#include "setup/incarnation_files.h"
 #include "store/rocks_store.h"
 
 namespace cw::node {
@@ -43,9 +42,9 @@ Status write(const Owner& owner, const fs::path& path) {
 }
 
 Owner present_owner(const DataFolder& data) {
-  const auto certificate = io::read_words(data.authority());
+  const auto certificate = io::read_file(data.authority());
   if (!certificate) return {};
-  const std::string authority = format_hex(control::hash_token(fmt::to_string(fmt::join(*certificate, ""))));
+  const std::string authority = format_hex(control::hash_authority(*certificate));
   const Owner stated = read_owner(data.owner());
   return {authority, stated.authority == authority ? stated.cluster : ""};
 }
@@ -70,8 +69,8 @@ bool is_store_of(const std::string& cluster, const fs::path& folder) {
 
 }  // namespace
 
-Status write_owner(const DataFolder& data, std::set<std::string> elders) {
-  return write({present_owner(data).authority, read_cluster_name(data), std::move(elders)}, data.owner());
+Status write_owner(const DataFolder& data, std::string cluster, std::set<std::string> elders) {
+  return write({present_owner(data).authority, std::move(cluster), std::move(elders)}, data.owner());
 }
 
 std::set<std::string> elders_of(const DataFolder& data) {

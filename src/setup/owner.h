@@ -15,8 +15,8 @@
 // release may have set up.
 namespace cw::node {
 
-// In the set-up folder, once its authority is in place. It writes only a change.
-Status write_owner(const DataFolder& data, std::set<std::string> elders);
+// Once the folder's authority is in place. It writes only a change.
+Status write_owner(const DataFolder& data, std::string cluster, std::set<std::string> elders);
 
 // Those that a set-up folder lists. If an earlier release wrote it last, all that it has certificates for.
 std::set<std::string> elders_of(const DataFolder& data);

@@ -99,23 +99,23 @@ void Renewer::finish(const Status& outcome) {
   runtime_.after(gap / 2 + static_cast<Nanos>(runtime_.random() % (gap / 2)), [this] { check(); });
 }
 
-Status serve_renewals(Runtime& runtime, const DataFolder& data, const std::string& node) {
+Result<io::Authority> load_signer(const DataFolder& data, const std::string& node) {
   const auto certificate = io::read_file(data.authority());
   const auto key = io::read_file(data.signing_key(node));
   if (!certificate || !key) return (key ? certificate : key).error();
-  auto authority = io::Authority::load(*certificate, *key);
-  if (!authority) return authority.error();
-  serve_standing(runtime, *authority);
+  return io::Authority::load(*certificate, *key);
+}
+
+void serve_renewals(Runtime& runtime, const io::Authority& authority) {
+  serve_standing(runtime, authority);
   serve<pb::RenewalRequest, pb::Renewal>(
-      runtime, control::kRenew,
-      [authority = *authority](const pb::RenewalRequest& request, const auto& reply) {
+      runtime, control::kRenew, [authority](const pb::RenewalRequest& request, const auto& reply) {
         const auto signed_now = authority.certify(request.holder(), request.public_key());
         if (!signed_now) return reply(signed_now.error());
         pb::Renewal renewal;
         renewal.set_certificate(*signed_now);
         reply(std::move(renewal));
       });
-  return {};
 }
 
 }  // namespace cw::node

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/agent.h"
+#include "net/authority.h"
 #include "net/net_runtime.h"
 #include "setup/data_folder.h"
 
@@ -31,7 +32,10 @@ class Renewer {
   const Result<std::string> authority_;  // As it was at the start.
 };
 
+// A ledger node's copy of the authority.
+Result<io::Authority> load_signer(const DataFolder& data, const std::string& node);
+
 // On a ledger node: signs the renewals and the gateways' standings that its gate lets by.
-Status serve_renewals(Runtime& runtime, const DataFolder& data, const std::string& node);
+void serve_renewals(Runtime& runtime, const io::Authority& authority);
 
 }  // namespace cw::node

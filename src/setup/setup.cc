@@ -151,7 +151,7 @@ Status set_up_locked(const Settings& settings, Reissue reissue) {
     status = change_authority(settings);
   if (status) status = issue_certificates(settings, reissue);
   if (!is_there(data.authority_key())) return status;  // A bundle, whose settings lack the other machines.
-  if (status) status = write_owner(data, elders);
+  if (status) status = write_owner(data, read_cluster_name(data), elders);
   if (status) status = sync_disk(data.root);
   return status ? list_gateways(settings) : status;
 }

@@ -4,6 +4,8 @@ import base64
 import hashlib
 import json
 import socket
+import subprocess
+import tempfile
 import unittest
 from pathlib import Path
 from typing import Any
@@ -17,6 +19,7 @@ API = get("/openapi.json")
 VERDICT = get("/verdict.schema.json")
 CHAIN = "/v1/chains/{chain}"
 OPERATOR = "/v1/operator"
+ED25519_IN_PKCS8 = bytes.fromhex("302e020100300506032b657004220420")
 
 
 def resolve(part: Any) -> Any:
@@ -125,6 +128,26 @@ class OpenApi(unittest.TestCase):
         self.call("get", "/v1/incidents", limit=1000)
         self.call("get", CHAIN + "/verdicts", chain="calls", last=1000)
 
+    def join(self) -> None:
+        """From the file's words alone, with OpenSSL."""
+
+        def openssl(*words: str, given: bytes = b"") -> bytes:
+            return subprocess.run(["openssl", *words], input=given, capture_output=True, check=True).stdout
+
+        body = {"host": "127.0.5.1", "nodes": [{"role": "witness"}], "expires": "5m"}
+        token = self.call("post", OPERATOR + "/servers/{server}/invite", body, server="s7")["token"]
+        own = openssl("pkey", "-pubout", given=openssl("ecparam", "-genkey", "-noout", "-name", "prime256v1"))
+        with tempfile.TemporaryDirectory() as folder:
+            seed, text = Path(folder, "seed"), Path(folder, "text")
+            seed.write_bytes(ED25519_IN_PKCS8 + hashlib.sha256(token.encode()).digest())
+            text.write_bytes(own)
+            key = openssl("pkey", "-in", str(seed), "-pubout", "-outform", "DER")[-32:]
+            signature = openssl("pkeyutl", "-sign", "-rawin", "-inkey", str(seed), "-in", str(text))
+        request = {"server": "s7", "public_key": own.decode(), "token_key": base64.b64encode(key).decode()}
+        self.call("post", "/v1/join", request | {"signature": ""}, status=403)
+        answer = self.call("post", "/v1/join", request | {"signature": base64.b64encode(signature).decode()})
+        self.assertIn(hashlib.sha256("".join(answer["authority"].split()).encode()).hexdigest(), token)
+
     def change_cluster(self) -> None:
         for tenant in self.call("get", OPERATOR + "/tenants")["tenants"]:
             self.call("put", OPERATOR + "/tenants/{tenant}/push", {"allowed": ["127.0.0.1"]}, tenant=tenant["name"])
@@ -157,6 +180,7 @@ class OpenApi(unittest.TestCase):
         self.call("post", OPERATOR + "/servers/{server}/expel", status=404, server="nowhere")
         heard = self.call("post", OPERATOR + "/unheard", {"revision": "1", "gateways": True})
         self.assertEqual(heard["waiting_for"], [])
+        self.join()
         self.call("post", OPERATOR + "/admit", {"server": "nowhere"}, status=404)
         self.call(
             "put", OPERATOR + "/token", {"sha256": base64.b64encode(hashlib.sha256(b"new").digest()).decode()}

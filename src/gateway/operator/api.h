@@ -35,6 +35,10 @@ class OperatorApi {
   // answers.
   void when_current(std::string_view token, Responder responder, std::function<void()> show);
 
+  // Lets in only the provider, with that scope.
+  http::Handler guarded(http::Handler handler, control::Scope needed = pb::AccessKey::ADMIN);
+  control::Principal caller(const http::Request& request) const;  // Of one that guarded() has just let in.
+
  private:
   // An answer that waits for a change's audience.
   struct Hearing {
@@ -44,13 +48,11 @@ class OperatorApi {
     Responder responder;  // Null once it has ended.
   };
 
-  http::Handler guarded(http::Handler handler, control::Scope needed = pb::AccessKey::ADMIN);
   http::Handler reading(http::Handler handler) { return guarded(std::move(handler), pb::AccessKey::READ); }
   http::Handler listing(http::Handler handler);  // For a read of the directory.
   using Prepare = std::function<Status(const http::Request&, Change&)>;
   http::Handler changing(Prepare prepare, control::Scope needed = pb::AccessKey::ADMIN);
   http::Handler orchestrating(Prepare prepare) { return changing(std::move(prepare), pb::AccessKey::CHAINS); }
-  control::Principal caller(const http::Request& request) const;  // Of one that guarded() has just let in.
   void add_chain_routes(http::Router& router);
   void add_port_routes(http::Router& router);
   void add_tenant_routes(http::Router& router);

@@ -18,10 +18,12 @@ GatewayNode::GatewayNode(GatedRuntime& runtime, Membership membership, push::Del
       // removed.
       tenant_api_(runtime, agent_.directory(),
                   [this] { return agent_.is_refused() ? kLongAgo : agent_.synced_at(); }),
-      sign_in_api_(runtime, agent_.directory(), std::move(for_sign_ins), std::move(fetch)) {
+      sign_in_api_(runtime, agent_.directory(), std::move(for_sign_ins), std::move(fetch)),
+      join_api_(runtime, agent_.directory(), std::move(membership.authority_hash)) {
   tenant_api_.add_routes(router_);
   operator_api_.add_routes(router_);
   standing_api_.add_routes(router_);
+  join_api_.add_routes(router_, operator_api_);
   tenant_api_.put_in_trails = std::bind_front(&OperatorApi::record, &operator_api_);
   add_push_routes(router_, agent_.directory(), tenant_api_, operator_api_);
   add_key_routes(router_, runtime, agent_.directory(), tenant_api_, operator_api_);

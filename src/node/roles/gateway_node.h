@@ -7,6 +7,7 @@
 #include "gateway/sign_in/api.h"
 #include "gateway/tenant/api.h"
 #include "net/http.h"
+#include "node/roles/join_api.h"
 #include "node/roles/service.h"
 #include "push/pusher.h"
 
@@ -33,6 +34,7 @@ class GatewayNode final : public Service {
   OperatorApi operator_api_;
   TenantApi tenant_api_;
   SignInApi sign_in_api_;
+  JoinApi join_api_;
   StandingApi standing_api_{runtime_, agent_.directory()};
   std::optional<push::Pusher> pusher_;
   http::Router router_;

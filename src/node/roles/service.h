@@ -17,6 +17,7 @@ struct Membership {
   control::SaveCache save;           // May be empty.
   std::string pulse;                 // These two are the same, for a gateway's control::Pulse.
   std::function<void(std::string pulse)> save_pulse;
+  std::string authority_hash;  // For a gateway's join tokens.
 };
 
 // One role at work. It starts when it is made, and must last until its runtime has stopped.

@@ -223,7 +223,7 @@ Status make_draft(Salvage& salvage, const DataFolder& draft, bool force, Restore
     for (const NodeSettings& node : settings.nodes) elders.insert(node.name);
     for (const auto& [name, node] : state.nodes()) elders.insert(name);
   }
-  if (status) status = write_owner(draft, std::move(elders));
+  if (status) status = write_owner(draft, read_cluster_name(draft), std::move(elders));
   if (status) status = issue_certificates(settings, Reissue::kLedgers);
 
   restored.restore = *restore;
