@@ -72,7 +72,17 @@ At 1.3 times the load (`--rate 130000 --share 0.46`), two runs covered 40 and 35
 ## Junk
 
 All of a chain's taps used to shed it together. So junk that overloaded the exit blinded the links before its own ([N5250](bugs/N5250-junk-blinds-taps-before-its-link.md)).
-An order now has the flooded tap's rate, and a tap with under a third of that goes on watching.
+The runs below are single ones of 14 s with `--share 0.46`. The machine was so full that the lab's jitter was 9 to 28 ms, so only their recovery means anything.
+
+| Who joins in a tap's cut | Outcome |
+|---|---|
+| Taps with a third of its packets | The first fix. Junk of under twice the chain's rate still blinded them all. Recovery took 2.6 s. |
+| Taps with exactly as many | Not built. Junk on another of the tenant's chains can cause the cut, and so can an honest flood at one slow tap. No count of this chain shows either. |
+| None | The plainest rule, and it fails honest floods: recovery took 17 s. On a shared core the cheaper taps keep up, and what only some points log starves the verifier. |
+| **Taps of the same process that wait for a core, and have a third of its packets** | Recovery took 2.9 s, and all five taps joined, within 41 ms. At the cut they waited for 17 to 37% of their time, and ran for 1 to 6%. |
+
+A tap compares the wall clock with its thread's own while it works off a backlog. It waits that long only if no core is idle, so its work is then taken from the tap that cut.
+**The price:** taps on other servers no longer spare the verifier. In the simulator a chain of 60,000 packets/s that one tap sheds took about three times as long to play as one that all shed. Its drops on the other links are told.
 
 ## What is left
 

@@ -80,7 +80,7 @@ struct PathLimits {
   bool operator==(const PathLimits&) const = default;
 };
 
-// Has a tap in the kernel only count a chain's packets, since another tap has no time for them. It replaces
+// Tells the taps that have lately shed a chain when to take it back. Any other goes on watching. It replaces
 // the chain's last order.
 struct ShedOrder {
   static constexpr Nanos kLongest = 2 * kSecond;        // So a verifier that dies leaves no chain unwatched.
@@ -88,7 +88,6 @@ struct ShedOrder {
 
   ChainId chain = 0;
   Nanos until = kLongAgo;  // On the tap's clock.
-  uint32_t rate = 0;       // Packets a second at that other tap. One that has far fewer goes on watching.
 
   bool operator==(const ShedOrder&) const = default;
 };

@@ -354,7 +354,6 @@ std::string encode(const Pull& pull) {
   write_list(out, pull.orders, [&](ShedOrder order) {
     out.varint(order.chain);
     out.zigzag(order.until);
-    out.varint(order.rate);
   });
   write_list(out, pull.limits, [&](const PathLimits& limits) {
     for (const uint32_t each :
@@ -392,9 +391,8 @@ Result<Pull> decode_pull(std::string_view bytes) {
   pull.release = read_list(in, room, [&] { return read_position<Release>(in); });
   pull.questions = read_list(in, room, [&] { return read_question(in); });
   pull.reports = read_list(in, room, [&] { return read_report(in); });
-  pull.orders = read_list(in, room, [&] {
-    return ShedOrder{static_cast<ChainId>(in.varint()), in.zigzag(), static_cast<uint32_t>(in.varint())};
-  });
+  pull.orders =
+      read_list(in, room, [&] { return ShedOrder{static_cast<ChainId>(in.varint()), in.zigzag()}; });
   pull.limits = read_list(in, room, [&] {
     const auto number = [&] { return static_cast<uint32_t>(in.varint()); };
     return PathLimits{number(), {number(), number()}, number()};

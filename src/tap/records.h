@@ -221,7 +221,7 @@ struct Lapse {
                     // nothing.
     kUnwatched,     // Any number may have done so, whatever `packets` says.
     kRemoved,       // The same, because the chain has been removed.
-    kOverloaded,    // The tap has no time for the chain's `packets` a second. It excuses nothing.
+    kOverloaded,    // The tap has no time for the chain. It excuses nothing.
     kUnchecked,     // A witness cannot judge what left its function, so `packets` that entered may seem lost.
     kElsewhere,     // A frame was sent to another than its next stage, or to many. It excuses nothing.
     kMisaddressed,  // A tagger left out `packets` that were for nobody (tap/receivers.h). It excuses nothing.

@@ -1,9 +1,10 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <mutex>
 
-#include "kernel/watcher.h"
+#include "kernel/reader.h"
 #include "tap/pull.h"
 #include "tap/shedder.h"
 
@@ -37,37 +38,61 @@ class ShedBoard {
 // Has a tap's kernel programs only count the packets of the chains that it has no time for. They pass
 // untouched, and become lapses like those that a full ring misses.
 //
-// It also sheds what other taps have no time for, but only if it has that flood too. So junk from a link
-// blinds no tap before that link.
+// Such a lapse excuses the links beside it, so a tap that has time never sheds, whatever another tap does. It
+// joins in another's cut only if the two are short of the same cores and have the same flood. A verifier's
+// order begins nothing.
 class KernelShedding {
  public:
+  // As a kernel::Watcher's.
+  struct Programs {
+    std::function<std::vector<kernel::Reader::Traffic>()> take_traffic;
+    std::function<void(ChainId, bool shed, Nanos counted_until)> set_shed;
+  };
+
+  // One reading of the ring. Its times may be left 0 unless it goes on with a backlog.
+  struct Drain {
+    bool has_caught_up = true;
+    Nanos ran = 0;
+    Nanos waited = 0;  // For a core.
+  };
+
+  explicit KernelShedding(Programs programs, ShedBoard& board = ShedBoard::of_this_process())
+      : programs_(std::move(programs)), board_(board) {}
+
   void set_chain(const pb::Chain& settings) { chains_[settings.id()].tenant = settings.tenant(); }
   void remove_chain(ChainId id) { chains_.erase(id); }
 
-  void hear(const tap::Pull& pull, kernel::Watcher& watcher, Nanos now);
+  void hear(const tap::Pull& pull, Nanos now);
 
-  // Call it after each drain, with what that returned. For each chain that it sheds by itself, `sink` gets a
-  // kOverloaded lapse.
-  void look(kernel::Watcher& watcher, bool drained, kernel::Sink& sink, Nanos now);
+  // Call it after each drain. For each chain that it sheds by itself, `sink` gets a kOverloaded lapse.
+  void look(const Drain& drain, kernel::Sink& sink, Nanos now);
 
  private:
   struct Chain {
     std::string tenant;
-    tap::ShedOrder order;
-    Nanos had_flood_at = kLongAgo;
-    bool was_posted = false;
-    bool follows = false;  // Another tap's shedding.
+    Nanos ordered_until = kLongAgo;
+    Nanos posted_since = kForever;  // While the board has it.
+    Nanos lacked_time_at = kLongAgo;
+    bool has_joined = false;  // The cut that the board has.
+    bool follows = false;     // Another tap's shedding.
   };
 
-  void apply(ChainId id, const ShedBoard::Rates& posted, kernel::Watcher& watcher, Nanos now);
+  void note_work(const Drain& drain, Nanos now);
+  bool lacks_cores() const;
+  void apply(ChainId id, const ShedBoard::Rates& posted, Nanos now);
 
+  Programs programs_;
   std::map<ChainId, Chain> chains_;
   // A cut leaves a quarter of the time to the server's verifier. A flood fills a ring in a fifth of a second.
   tap::Shedder shedder_{0.75, 3};
-  ShedBoard& board_ = ShedBoard::of_this_process();
+  ShedBoard& board_;
   uint64_t additions_ = 0;  // The board's, when it was last obeyed.
   // Since the shedder last looked. Whatever waits then has waited for the tap's nap, and that is no lag.
   bool has_caught_up_ = true;
+  // Shares of the recent time.
+  double running_ = 0;
+  double waiting_ = 0;
+  Nanos noted_at_ = kLongAgo;
 };
 
 }  // namespace cw::node

@@ -94,17 +94,14 @@ bool OwnedChain::has_overloaded_tap() const {
          feeds_.through() < tap_overloaded_at_ + kTapRepeatsWithin;
 }
 
-// What only some points have logged costs many times the usual, so all of the chain's taps shed it together.
-//
-// They take it back from the exit up. A packet that one tap has logged and a later one has not would hold the
-// chain's verdicts up for as long as a hop may keep it.
+// The taps that shed a chain take it back together, from the exit up. A packet that one tap has logged and a
+// later one has not would hold the chain's verdicts up for as long as a hop may keep it.
 void OwnedChain::relay_shedding() {
   if (!std::exchange(shed_, has_overloaded_tap()) && !shed_) return;
   const Nanos until = host_.runtime.now() + (shed_ ? tap::ShedOrder::kLongest : tap::ShedOrder::kNotice);
   const Nanos stagger = std::min(2 * feeds_.clock_error(), kLongestStagger);
   for (size_t point = 0; point < feeds_.size(); ++point)
-    feeds_.link(point).order(
-        {settings_.id(), until - (feeds_.source(point).point + 1) / 2 * stagger, flood_rate_});
+    feeds_.link(point).order({settings_.id(), until - (feeds_.source(point).point + 1) / 2 * stagger});
 }
 
 }  // namespace cw::verify

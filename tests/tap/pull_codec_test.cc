@@ -136,7 +136,7 @@ TEST(PullCodec, RoundTripsAPullOfSomeChainsAndRefusesThemOutOfOrder) {
 }
 
 TEST(PullCodec, RoundTripsOrdersAndTheVerifiersWait) {
-  const Pull pull{.orders = {{3, 5 * kSecond + 1, 70'000}, {4, -kSecond}}, .wait = 300 * kMillisecond};
+  const Pull pull{.orders = {{3, 5 * kSecond + 1}, {4, -kSecond}}, .wait = 300 * kMillisecond};
   EXPECT_EQ(*decode_pull(encode(pull)), pull);
 }
 

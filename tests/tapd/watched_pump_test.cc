@@ -135,39 +135,26 @@ TEST_F(WatchedPumpTest, ALogThatIsCalledCompleteHasAllThatWaitedInTheRing) {
 TEST_F(WatchedPumpTest, AShedChainsPacketsAreCountedExactlyAndNotLogged) {
   start();
   std::array<uint64_t, 2> counted{};
-  const auto send_and_order = [&](uint16_t packets, bool shed) {
-    for (uint16_t number = 0; number < packets; ++number) {
-      for (const uint16_t port : {kEnters, kLeaves})
-        send(port, kernel::numbered_frame(packets * 100 + number));
-    }
-    for (const Nanos sent = io::monotonic_now();;) {
-      const tap::PullAnswer answer =
-          *pump->pull({.sequence = sequence++, .orders = {{1, shed ? kForever : kLongAgo}}});
-      for (const tap::Lapse& lapse : answer.lapses) counted[static_cast<size_t>(lapse.side)] += lapse.packets;
-      if (answer.through >= sent) return;
-    }
-  };
-  send_and_order(0, true);
-  send_and_order(30, false);
+  pump->watcher()->set_shed(1, true);
+  for (uint16_t number = 0; number < 30; ++number) {
+    for (const uint16_t port : {kEnters, kLeaves}) send(port, kernel::numbered_frame(3000 + number));
+  }
+  pump->watcher()->set_shed(1, false);
+  const Nanos sent = io::monotonic_now();
+  for (Nanos through = kLongAgo; through < sent;) {
+    const tap::PullAnswer answer = *pump->pull({.sequence = sequence++});
+    for (const tap::Lapse& lapse : answer.lapses) counted[static_cast<size_t>(lapse.side)] += lapse.packets;
+    through = answer.through;
+  }
   EXPECT_THAT(counted, testing::Each(30));
   for (const uint16_t port : {kEnters, kLeaves}) send(port, kernel::numbered_frame(0));
   pull_until_complete();
   EXPECT_THAT(logged, testing::Each(1));
 }
 
-TEST_F(WatchedPumpTest, AnOrderToShedEndsByItself) {
+TEST_F(WatchedPumpTest, N5250_AnOrderBlindsNoTapThatHasTime) {
   start();
   pull({.orders = {{1, kForever}}});
-  std::this_thread::sleep_for(std::chrono::nanoseconds(tap::ShedOrder::kLongest));
-  pull();
-  for (const uint16_t port : {kEnters, kLeaves}) send(port, kernel::numbered_frame(0));
-  pull_until_complete();
-  EXPECT_THAT(logged, testing::Each(1));
-}
-
-TEST_F(WatchedPumpTest, N5250_AnOrderBlindsNoTapThatLacksTheFlood) {
-  start();
-  pull({.orders = {{1, kForever, 100'000}}});
   for (const uint16_t port : {kEnters, kLeaves}) send(port, kernel::numbered_frame(0));
   pull_until_complete();
   EXPECT_THAT(logged, testing::Each(1));

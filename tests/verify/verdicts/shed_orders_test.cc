@@ -44,7 +44,7 @@ class ShedOrders : public testing::Test {
       std::ranges::generate(packets, [this] { return PlayedChain::packet(serial_++); });
       for (size_t point = 0; point < 2 * PlayedChain::kExit; ++point) {
         chain.world.after(static_cast<Nanos>(point) * kMillisecond, [=, this] { pass(point, packets); });
-        for (; drops_due > 0; --drops_due) packets.pop_back();
+        for (; drops_due > 0 && point == drops_after; --drops_due) packets.pop_back();
       }
       chain.world.run_for(kMillisecond);
       most_lag = std::max(most_lag, chain.lag());
@@ -66,8 +66,9 @@ class ShedOrders : public testing::Test {
   size_t orders = 0;
   Nanos most_lag = 0;
   bool ids_is_overloaded = false;
-  size_t first_flooded = 0;  // Earlier taps have too few packets to follow an order.
-  int drops_due = 0;         // On the first link.
+  std::set<size_t> short_of_time{0, 1, 2, 3, 4};  // Only these taps follow an order.
+  int drops_due = 0;
+  size_t drops_after = 0;  // This point.
 
  private:
   // As a kernel program and its reader would.
@@ -78,7 +79,7 @@ class ShedOrders : public testing::Test {
     tap::Tap& tap = chain.tap(place).program<SimTap>()->tap();
     const bool is_overloaded = ids_is_overloaded && place == kIds;
     if (is_overloaded) tap.add_lapse({LapseKind::kOverloaded, tap::Side::kIn, now, now, 0, 1});
-    if (is_overloaded || (place >= first_flooded && now < until.at(place))) {
+    if (is_overloaded || (short_of_time.contains(place) && now < until.at(place))) {
       tap.add_lapse({LapseKind::kUnlogged, side, now, now, packets.size(), 1});
     } else {
       std::vector<tap::Arrival> arrivals;
@@ -132,7 +133,7 @@ TEST_F(ShedOrders, N4000_LeaveTheChainCurrentWhenTheyEnd) {
 
 TEST_F(ShedOrders, N5250_LeaveTheDropsBeforeTheFloodedTapsTold) {
   flood(kSecond);
-  first_flooded = kIds;
+  short_of_time = {2, 3, 4};
   ids_is_overloaded = true;
   for (int drop = 0; drop < 4; ++drop) {
     flood(500 * kMillisecond);
@@ -140,6 +141,20 @@ TEST_F(ShedOrders, N5250_LeaveTheDropsBeforeTheFloodedTapsTold) {
   }
   flood(5 * kSecond);
   EXPECT_THAT(chain.findings(), testing::ElementsAre(testing::Pair("drop tagger>firewall", 4)));
+}
+
+TEST_F(ShedOrders, N5250_LeaveTheDropsOnEitherSideOfOneFloodedTapTold) {
+  flood(kSecond);
+  short_of_time = {kIds};
+  ids_is_overloaded = true;
+  for (const size_t point : {0, 6, 0, 6}) {
+    flood(500 * kMillisecond);
+    drops_after = point;
+    drops_due = 1;
+  }
+  flood(5 * kSecond);
+  EXPECT_THAT(chain.findings(), testing::UnorderedElementsAre(testing::Pair("drop tagger>firewall", 2),
+                                                              testing::Pair("drop dpi>exit", 2)));
 }
 
 }  // namespace

@@ -1,0 +1,153 @@
+// Which of a chain's taps shed it, in simulated time.
+#include "tapd/kernel_shedding.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/kernel/recording_sink.h"
+
+namespace cw::node::kernel_shedding_test {
+namespace {
+
+constexpr ChainId kChain = 1;
+constexpr Nanos kStep = kMillisecond;
+constexpr Nanos kPerPacket = 5 * kMicrosecond;  // So a core watches 200,000 a second.
+constexpr double kRing = 50'000;                // Packets.
+
+// A tap's programs, ring and thread.
+struct ModelTap {
+  ModelTap(ShedBoard& board, double packets_per_second)
+      : rate(packets_per_second),
+        shedding({[this] { return std::vector{traffic}; },
+                  [this](ChainId /*id*/, bool shed, Nanos until) {
+                    is_shed = shed;
+                    counted_until = until;
+                  }},
+                 board) {
+    pb::Chain settings;
+    settings.set_id(kChain);
+    shedding.set_chain(settings);
+  }
+
+  // It gets `share` of a core while it has work.
+  void step(double share, Nanos now) {
+    const double came = rate * kStep / kSecond;
+    const bool only_counts = is_shed || now < counted_until;
+    const double kept = only_counts ? 0 : std::min(came, kRing - backlog);
+    const double read = std::min(backlog + kept, share * kStep / static_cast<double>(cost));
+    backlog += kept - read;
+    unlogged += came - kept;
+    traffic.packets += static_cast<uint64_t>(read + came - kept);
+    traffic.missed += static_cast<uint64_t>(came - kept);
+    traffic.through = now - static_cast<Nanos>(backlog / rate * kSecond);
+    traffic.fill = backlog / kRing;
+    const double ran = read * static_cast<double>(cost);
+    shedding.look({backlog < 1, static_cast<Nanos>(ran), static_cast<Nanos>(ran / share - ran)}, sink, now);
+    if (only_counts) shed_at = now;
+  }
+
+  double rate;
+  Nanos cost = kPerPacket;
+  double backlog = 0;
+  double unlogged = 0;
+  bool is_shed = false;
+  Nanos counted_until = kLongAgo;
+  Nanos shed_at = kLongAgo;
+  kernel::Reader::Traffic traffic{kChain};
+  kernel::RecordingSink sink;
+  KernelShedding shedding;
+};
+
+class TapsOfAChain : public testing::Test {
+ protected:
+  // The verifier orders both taps for as long as the exit sheds.
+  void run(Nanos time, double share_of_tagger, double share_of_exit) {
+    for (const Nanos end = now + time; now < end; now += kStep) {
+      tagger.step(share_of_tagger, now);
+      exit.step(share_of_exit, now);
+      if (exit.is_shed && now % (80 * kMillisecond) == 0 && has_verifier) order(kForever);
+    }
+  }
+
+  void order(Nanos until) {
+    for (ModelTap* tap : {&tagger, &exit}) tap->shedding.hear({.orders = {{kChain, until}}}, now);
+  }
+
+  void run_until_cut(double share_of_tagger, double share_of_exit) {
+    for (const Nanos limit = now + 10 * kSecond; !exit.is_shed; run(kStep, share_of_tagger, share_of_exit))
+      ASSERT_LT(now, limit);
+  }
+
+  Nanos now = kSecond;
+  bool has_verifier = true;
+  ShedBoard board;
+  ModelTap tagger{board, 150'000};
+  ModelTap exit{board, 150'000};
+};
+
+TEST_F(TapsOfAChain, N5250_JunkOfAnyRateBlindsNoTapThatHasACore) {
+  for (const double junk : {60'000, 150'000, 290'000, 900'000}) {
+    exit.rate = tagger.rate + junk;
+    run(10 * kSecond, 1, 1);
+    EXPECT_GT(exit.shed_at, now - 10 * kSecond) << junk;
+    EXPECT_EQ(tagger.unlogged, 0) << junk;
+  }
+}
+
+TEST_F(TapsOfAChain, N5250_NorDoesAnHonestFloodThatOnlyASlowTapHasNoTimeFor) {
+  run(10 * kSecond, 1, 0.5);
+  EXPECT_GT(exit.shed_at, kLongAgo);
+  EXPECT_EQ(tagger.unlogged, 0);
+}
+
+TEST_F(TapsOfAChain, N5250_NorDoesAHiccupAfterTheCut) {
+  exit.rate *= 1.5;
+  run_until_cut(1, 1);
+  run(500 * kMillisecond, 1, 1);
+  run(100 * kMillisecond, 0.1, 1);
+  run(kSecond, 1, 1);
+  EXPECT_TRUE(exit.is_shed);
+  EXPECT_EQ(tagger.unlogged, 0);
+}
+
+// The tagger is the cheaper one here, so by itself it would keep up.
+TEST_F(TapsOfAChain, ThoseThatShareACoreShedAFloodAtOnce) {
+  tagger.cost /= 2;
+  run_until_cut(0.5, 0.5);
+  run(kStep, 0.5, 0.5);
+  EXPECT_TRUE(tagger.is_shed);
+  run(1500 * kMillisecond, 1, 1);
+  EXPECT_TRUE(tagger.is_shed);
+}
+
+TEST_F(TapsOfAChain, N5250_OneThatSharesTheCoreButNotTheFloodGoesOnWatching) {
+  tagger.rate = 40'000;
+  run(10 * kSecond, 0.5, 0.5);
+  EXPECT_GT(exit.shed_at, kLongAgo);
+  EXPECT_EQ(tagger.unlogged, 0);
+}
+
+TEST_F(TapsOfAChain, TheyTakeAChainBackWhenTheOrderEnds) {
+  tagger.cost /= 2;
+  run_until_cut(0.5, 0.5);
+  run(kSecond, 1, 1);
+  tagger.rate = exit.rate = 1000;
+  run(1500 * kMillisecond, 1, 1);
+  has_verifier = false;
+  const Nanos end = now + tap::ShedOrder::kNotice;
+  order(end);
+  run(3 * kSecond, 1, 1);
+  EXPECT_EQ(tagger.shed_at, end - kStep);
+  EXPECT_EQ(exit.shed_at, end - kStep);
+}
+
+TEST_F(TapsOfAChain, OrdersCannotKeepAChainShed) {
+  run_until_cut(1, 0.5);
+  exit.rate = 1000;
+  const Nanos calm_since = now;
+  run(10 * kSecond, 1, 1);
+  EXPECT_LT(exit.shed_at,
+            calm_since + tap::Shedder::kShortestSpan + ShedBoard::kLasts + tap::ShedOrder::kLongest);
+}
+
+}  // namespace
+}  // namespace cw::node::kernel_shedding_test
