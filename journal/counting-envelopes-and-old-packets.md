@@ -45,3 +45,17 @@ With those mended, all 24 runs tell 60. One with the list turned off tells 14.
 
 The same firewall, honest, met new keys, reloads, restarts and lapses in 291 runs. Seven accused it, all through an older bug ([N5702](bugs/N5702-nat-accused-of-what-witness-missed.md)).
 Reading those showed that a witness's ties can also take a packet for its twin. So every exit that may be old now adds both its names, and not only one that meets a recent entry.
+
+## Keeping the witness sure
+
+At first any stall, miss or change of settings made the witness unsure for 34 s. A developer (a model) then mended each case, and [N5702](bugs/N5702-nat-accused-of-what-witness-missed.md) with them. In the stories of `OldPackets.*` the forgeries told rose from 0 of 10 to all 10, or to at least 8 beside one miss.
+
+| Question | Options |
+|---|---|
+| Who allows for a packet that a NAT's witness missed? | The witness could call n exits untied. But the core's count would still pay for n more in the shadow, and the witness cannot know when that ends. So the core keeps the count for 33 s. |
+| And for its twins? | We first meant to keep the count alive while twins pass. One stream of keepalives from the chain's start would then have kept an unbounded count for ever. Asking the witness's filter would have spread its mistakes to every core. So the core recalls the exit's own name, exactly. |
+| Who allows for a miss after a count? | The next core may never hear of the lapse, so the witness must. Its allowance can be stolen, though: it finds no entry for some honest exits that the verifier does place. Those are untied exits, copies that its index overlooks, and packets with an alias. None of them spends it. |
+| A second new key | The former key stays for 33 s, so the filter takes both names of each packet. |
+| A filter that fills | A new salt does nothing for a filter that says yes to all. More memory only moves the rate. So it records as many of 256 slices of the names as fit, and takes the others in later turns. |
+
+The slices trade: at 30,000 packets/s half the names stay unsure for 68 s, where before all were sure after 34 s with 3% mistakes. From about 100,000 the old filter never recovered, and cost a write for each packet for ever.

@@ -1,21 +1,30 @@
-# N5100: For 33 s after a chain was counted, an injection inside a function that may drop can get no finding.
+# N5100: For 33 s after a chain was counted, an injection inside a function that may drop is only doubted if its witness has just begun, or has no room for the names.
 
 Status: open
 Class: CLEAN
 
-**Found by.** A developer (a model), in mending [N4150](N4150-count-misses-some-drops.md), of which it is the last row.
+**Found by.** A developer (a model), in mending [N4150](N4150-count-misses-some-drops.md), of which it is the last row. Its title was then true of every such injection.
 
 **Cause.** Such a function may let go what it blocked up to 33 s before. A count knows those packets, but its checkpoint has no names. So whoever followed it excused all of that function's extra packets for 33 s.
 
-**Mended in the main,** by a developer (a model). The witness [keeps those names](../counting-envelopes-and-old-packets.md), and lists each exit that is none of them. A further count and a core tell those, also with `nat` and after a new key.
+**Mended,** by a developer (a model). The witness [keeps those names](../counting-envelopes-and-old-packets.md), and lists each exit that is none of them. A further count and a core tell those.
 
-**What is left.** Links are not affected, nor are drops. The doubt stays where the witness is not sure either:
-
-| If, within 34 s before the injection | Is it a limit? |
+| Within 34 s before the injection | Now |
 |---|---|
-| The witness began, stalled, or missed a packet on the way in | For a start or a miss, as in [F58](F58-new-key-during-pause.md). But a core that had gone on would have held a counted miss to its count, and a stall to its length. |
-| The chain got other settings than a new key, or a second new key | No. Most such changes leave the names good. |
-| It had a new key, and the function translates many packets | No. All that it translates then goes into the filter. |
-| The filter took over a million names. By its design it then mistakes 3% of forgeries for old packets, and most at 4 million. | It is a cap on memory. But a function that passes over 100,000 packets/s, once unsure, keeps it full by its own mistakes. That is reasoned, and was not run. |
+| The witness stalled | It stays sure. Its names do not age in a stall. |
+| It missed n packets on the way in | It leaves out n exits, and a core that has heard of the lapse excuses n more. At a function that may cut packets those are 2 n connections each, as in a core. |
+| The chain got other settings, or any number of new keys | It stays sure, unless the settings change which packets it logs or what its function may do to them. |
+| The function got `may_drop` | It is unsure for 4 s, since nothing was held for longer. |
+| A new key, and the function translates many packets | Only the copies of old packets go into the filter. |
+| The filter was full, and kept itself so by its own mistakes | It no longer fills. |
 
-**Test.** `CoarseFunctions.N5100_*`, `LateFirewall.*`, `OldNames.*`. No test expects a failure for these rows.
+**What is left,** with why no system can do better. The packet then reads `late_or_injected`: its block is not clean, and an incident is raised. Links are not affected, nor are drops.
+
+1. *The witness began, or was blind with no count.* Settings that select other packets, move it or change its function's permissions begin it anew. An honest function may have taken any packet just before, and let it go 33 s later, changed as it may.
+   That leaves the same logs. It is the limit of [F58](F58-new-key-during-pause.md) and [N387](N387-blocked-packet-after-a-restart.md), which the requirements state.
+2. *After such a start or a miss, the function passes over about 23,000 packets/s* (half that if it translates). The witness then becomes sure of a part of the names every 34 s. At 150,000 packets/s all are sure within 390 s.
+   Take any packet P that passed in the 33 s after the start. An honest function may have let out an unseen copy of P, and still hold P. So an exit with no entry is honest if it equals any packet of those 33 s, and else it is forged.
+   Who never accuses the first, and tells a share 1 - e of the second, answers membership in that set with no false negative. That takes log2(1/e) bits for each packet, which no fixed memory has at every rate.
+   The verifier has no more room: it is counted since it is out of time or memory, and a checkpoint is capped. So at some rate any system must excuse. Our cap is 2 MB for a chain, and only the rate is our choice.
+
+**Test.** `CoarseFunctions.N5100_*`, `LateFirewall.*`, `OldPackets.N5100_*`, `OldNames.*`. `OldNames.N5100_NoneIsListedSoonAfterAStartOrALapse` and `OldNames.N5100_ABusyFunctionsWitnessBecomesSureAgain` have both sides of the two limits.

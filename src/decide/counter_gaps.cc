@@ -11,24 +11,40 @@ Nanos Counter::shadow_until() const {
   return until;
 }
 
+// A datagram's later fragments have no ports, and so are of another connection.
+uint32_t Counter::budget_of(const Gap& gap) const {
+  return rules_.recuts ? std::min(gap.count, Gap::kUnbounded / 2) * 2 : gap.count;
+}
+
 // A gap's count is so many halves that can make up for those of the other kind.
 void Counter::note_gap(const Gap& gap, bool extra, Nanos reach, Tick& tick) {
   if (gap.from - kStallLimit > std::max(shadow_until(), exit_gaps_.widest().until)) gaps_from_ = gap.from;
   if (!gap.is_start) extend(hiding_until_, reach);
   if (gap.count == Gap::kUnbounded || gap.count == 0) return;
-  // A datagram's later fragments have no ports, and so are of another connection.
-  const uint32_t budget = rules_.recuts ? std::min(gap.count, Gap::kUnbounded / 2) * 2 : gap.count;
   tick.counts.emplace_back(
-      gap, Half{.hop = hop_, .extra = extra, .budget = budget, .from = gap.from, .to = reach});
+      gap, Half{.hop = hop_, .extra = extra, .budget = budget_of(gap), .from = gap.from, .to = reach});
 }
 
 void Counter::add_entry_gap(const Gap& gap, Tick& tick) {
   note_gap(gap, false, gap.to + kStallLimit, tick);
   lane_of(gap.source).shadow.add(gap);
   unlogged_.add(gap);
-  if (gap.count != Gap::kUnbounded) extend(missed_until_, gap.to + kBlockedKept);
   // Nobody knows what a function had blocked before its chain was watched.
-  if (gap.forgot || (gap.is_start && rules_.may_drop)) forget(gap);
+  if (gap.forgot || (gap.is_start && rules_.may_drop)) return forget(gap);
+  if (!rules_.may_drop || rules_.may_send || gap.count == 0) return;
+  if (gap.count == Gap::kUnbounded) return rules_.rewrites ? forget(gap) : void();
+  missed_.add({.budget = budget_of(gap), .to = gap.to + kBlockedKept});
+  missed_cause_ = gap.cause;
+  if (rules_.rewrites) extend(rewritten_until_, gap.to + kBlockedKept);
+}
+
+// Takes a count if it may be. In a shadow the matching decides that, and this only leaves fewer for later.
+bool Counter::may_be_missed(const Stranger& stranger, Nanos now) {
+  const Half exit{.extra = true, .seen = stranger.seen};
+  if (!stranger.near_gap && parted_.has(exit.seen.connection)) return true;
+  if (!missed_.pay(exit)) return false;
+  is_further_part(exit.seen.connection, exit.seen.hi, now);
+  return true;
 }
 
 void Counter::forget(const Gap& gap) {

@@ -105,6 +105,7 @@ class Core::State::Sieve {
   void for_each_sifted(const Log& log, uint32_t end, const auto& visit) const;
   void put_out_doubts(Source tagger, const Log& log, Index first, uint32_t end, Output& out) const;
   void recall(Source source, const Log& log, uint32_t end);
+  void recall_exits(Source source, const Log& log, uint32_t end);
   size_t count_sifted_in(int hop) const;
 
   State* state_ = nullptr;

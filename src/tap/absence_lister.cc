@@ -20,8 +20,7 @@ void prefetch_after(const T& packet) {
 
 }  // namespace
 
-AbsenceLister::AbsenceLister(Log& log, std::function<void(const Sighting&)> on_absent)
-    : log_(log), on_absent_(std::move(on_absent)) {
+AbsenceLister::AbsenceLister(Log& log, OnAbsent on_absent) : log_(log), on_absent_(std::move(on_absent)) {
   log_.on_pull([this](Nanos through) { return settle(through); });
 }
 
@@ -45,7 +44,10 @@ std::optional<uint64_t> AbsenceLister::find(Digest digest) {
     if (waiting(number).packet.digest == digest) return number;
   }
   for (indexed_ = std::max(indexed_, first_); indexed_ < end(); ++indexed_) {
-    if (waiting(indexed_).due != kLongAgo) index_.try_emplace(waiting(indexed_).packet.digest, indexed_);
+    const Waiting& next = waiting(indexed_);
+    if (next.due == kLongAgo || index_.try_emplace(next.packet.digest, indexed_).second) continue;
+    copied_.expire(next.time);
+    copied_.add(next.packet.digest, next.time);
   }
   const auto found = index_.find(digest);
   return found != index_.end() ? std::optional(found->second) : std::nullopt;
@@ -73,7 +75,7 @@ void AbsenceLister::log_oldest() {
     const Sighting sighting = oldest.packet.at(oldest.time);
     log_.mark_absent(sighting);
     if (first_ < indexed_) index_.erase(sighting.digest);
-    if (on_absent_) on_absent_(sighting);
+    if (on_absent_) on_absent_(oldest.packet, oldest.time);
   }
   prefetch_after(oldest);
   waiting_.pop_front();
@@ -82,6 +84,7 @@ void AbsenceLister::log_oldest() {
 
 Nanos AbsenceLister::settle(Nanos through) {
   log_due(through);
+  copied_.expire(through);
   if (waiting_.capacity() > kKeptRoom && waiting_.size() < waiting_.capacity() / 8)
     waiting_.set_capacity(waiting_.capacity() / 2);
   return waiting_.empty() ? kForever : floor_to(waiting_.front().time, kMicrosecond) - kMicrosecond;

@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "packet/digester.h"
+#include "permit/marks.h"
 #include "tap/log.h"
 
 namespace cw::tap {
@@ -20,13 +21,17 @@ class AbsenceLister {
   static constexpr size_t kMaxWaiting = 1 << 18;              // Past this, the oldest is absent at once.
 
   // `log` must outlive it. `on_absent` is optional, and hears of each packet that is listed.
-  AbsenceLister(Log& log, std::function<void(const Sighting&)> on_absent);
+  using OnAbsent = std::function<void(const packet::Digested& packet, Nanos entered)>;
+  AbsenceLister(Log& log, OnAbsent on_absent);
 
   // `family` is as in an Edit.
   void enter(const packet::Digested& packet, Digest family, Nanos time);
 
   // Returns false if no such packet is waiting.
   bool leave(Digest entered, Nanos time);
+
+  // Whether leave() may have failed to find a copy of that packet, since another was waiting too.
+  bool may_overlook(Digest packet) const { return copied_.has(packet); }
 
   // Logs the packets that have left, or have waited long enough by this time.
   void log_due(Nanos time);
@@ -57,8 +62,9 @@ class AbsenceLister {
   // Packets that leave in order are matched without this. It has those below `indexed_` that have not left.
   boost::unordered_flat_map<Digest, uint64_t> index_;
   uint64_t indexed_ = 0;
+  packet::Marks copied_{8 * kLongestWait};  // Those that it has no room for, since it has their copies.
 
-  std::function<void(const Sighting&)> on_absent_;
+  OnAbsent on_absent_;
 };
 
 }  // namespace cw::tap

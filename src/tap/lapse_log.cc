@@ -50,7 +50,8 @@ void LapseLog::Position::unfollow(ChainId chain) {
 void LapseLog::add(Lapse lapse) {
   lapse.from = floor_to(lapse.from, kMicrosecond);
   lapse.to = ceil_to(lapse.to, kMicrosecond);
-  if (lapse.kind == Lapse::Kind::kStall) last_stall_end_ = std::max(last_stall_end_, lapse.to);
+  if (lapse.kind == Lapse::Kind::kStall && lapse.to > last_stall_end_)
+    stalled_ += lapse.to - std::max(lapse.from, std::exchange(last_stall_end_, lapse.to));
 
   List& list = lists_[lapse.chain];
   if (const auto read = list.read_until.find({lapse.kind, lapse.side}); read != list.read_until.end())
@@ -63,8 +64,9 @@ void LapseLog::add(Lapse lapse) {
   }
   if (lapse.kind == Lapse::Kind::kUnlogged || is_boundless(lapse) ||
       (lapse.kind == Lapse::Kind::kDoubt && lapse.packets > 0)) {
-    list.unlogged.packets += is_boundless(lapse) ? UINT32_MAX : lapse.packets;
-    list.unlogged.until = std::max(list.unlogged.until, lapse.to);
+    const Unlogged more{is_boundless(lapse) ? UINT32_MAX : lapse.packets, lapse.to};
+    list.unlogged.add(more);
+    if (lapse.side == Side::kIn) list.unlogged_entries.add(more);
   }
   if (list.join_to_recent(lapse)) return;
   list.lapses.push_back({lapse, ++changes_});
@@ -98,6 +100,14 @@ Nanos LapseLog::last_missed(ChainId chain, Side side) const {
 LapseLog::Unlogged LapseLog::unlogged(ChainId chain) const {
   const auto list = lists_.find(chain);
   return list != lists_.end() ? list->second.unlogged : Unlogged();
+}
+
+LapseLog::Unlogged LapseLog::unlogged_entries(ChainId chain) const {
+  Unlogged all;
+  if (const auto list = lists_.find(chain); list != lists_.end()) all = list->second.unlogged_entries;
+  if (const auto list = lists_.find(0); chain != 0 && list != lists_.end() && !in_kernel_.contains(chain))
+    all.add(list->second.unlogged_entries);
+  return all;
 }
 
 bool LapseLog::List::join_to_recent(const Lapse& lapse) {

@@ -51,6 +51,7 @@ class LapseLog {
   std::vector<Lapse> read(Position& position);
 
   Nanos last_stall_end() const { return last_stall_end_; }
+  Nanos stalled() const { return stalled_; }  // In all.
 
   // The end of the last lapse in which packets of the chain may have reached that side and not been logged.
   Nanos last_missed(ChainId chain, Side side) const;
@@ -60,8 +61,12 @@ class LapseLog {
   struct Unlogged {
     uint64_t packets = 0;
     Nanos until = kLongAgo;
+
+    void add(Unlogged more) { *this = {packets + more.packets, std::max(until, more.until)}; }
   };
   Unlogged unlogged(ChainId chain) const;
+  // Only those on the way in, with those that may be any chain's.
+  Unlogged unlogged_entries(ChainId chain) const;
 
  private:
   struct Numbered {
@@ -74,6 +79,7 @@ class LapseLog {
     uint64_t read = 0;                                     // The last number that any reader has had.
     std::array<Nanos, 2> last_missed{kLongAgo, kLongAgo};  // By side.
     Unlogged unlogged;
+    Unlogged unlogged_entries;
     std::map<std::pair<Lapse::Kind, Side>, Nanos> read_until;  // The last end that any reader has had.
 
     bool join_to_recent(const Lapse& lapse);
@@ -84,6 +90,7 @@ class LapseLog {
   std::set<ChainId> in_kernel_;
   uint64_t changes_ = 0;
   Nanos last_stall_end_ = kLongAgo;
+  Nanos stalled_ = 0;
 };
 
 }  // namespace cw::tap

@@ -61,6 +61,7 @@ class alignas(kCacheLine) Log {
 
   // Its packet must be added later, and takes it into its run.
   void add_alias(const Alias& alias) { aliases_.emplace(alias.packet, alias); }
+  bool has_alias(Digest packet) const { return aliases_.contains(packet); }  // In no closed run.
   void add_routed(const RoutedHeader& header, Nanos time);
 
   // Closes the open run, if there is one. A pull does this too.

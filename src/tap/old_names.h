@@ -2,6 +2,7 @@
 
 #include "base/recent_names.h"
 #include "packet/digester.h"
+#include "permit/marks.h"
 #include "tap/lapse_log.h"
 
 namespace cw::tap {
@@ -9,67 +10,93 @@ namespace cw::tap {
 // The names of the packets that a function which may drop has held for more than a moment, and may yet let
 // go. It errs only by having too many. See src/verify/counting.md.
 //
-// `entered` is the digest with which the packet `left` seems to have entered.
+// A packet that entered unseen may leave in its twin's place, which is then held. So after a start or a miss
+// every name that passes is recorded, for as long as a packet may be held. If those would overfill the
+// filter, it does that for some slices of the names at a time, and is unsure of the slices that wait.
 class OldNames {
  public:
   // The function may hold packets that entered unseen by `unseen_until`. `lapses` must outlive this.
-  OldNames(const LapseLog& lapses, ChainId chain, Nanos unseen_until)
-      : lapses_(lapses), chain_(chain), unseen_until_(unseen_until), unsure_until_(unseen_until + kKept) {}
+  OldNames(const LapseLog& lapses, ChainId chain, bool recuts, Nanos unseen_until);
 
-  // The names so far are by what is now the former key.
-  void change_key(Nanos time) {
-    unsure_until_ = std::max(unsure_until_, std::exchange(formers_until_, time + kKept));
+  // The names so far are by what is now the former key. With `keeps_former`, that was the former one already.
+  void change_key(Nanos time, bool keeps_former);
+  // Until then the function could not drop, and nothing was recorded.
+  void begin_dropping(Nanos time);
+
+  // For an entry with two names. If it leaves changed, its former one cannot be worked out.
+  void rename(const packet::Digested& packet) {
+    if (names_.may_have(packet.former.digest)) names_.add(packet.digest);
   }
 
   // It entered at that time, and has not left a moment later.
-  void add(Digest name, Nanos time) {
+  void add(const packet::Digested& packet, Nanos time) {
     if (time >= next_look_) look(time);
-    names_.add(name);
+    add_names_of(packet);
   }
 
-  // Returns whether it may be an old one. That may have left in its twin's place, which is then held from now
-  // on, so both names are added. Unless `is_in_doubt`, the answer may not know of the latest lapse.
-  bool leave(Digest entered, const packet::Digested& left, Nanos time, bool is_in_doubt) {
-    if (is_in_doubt || time >= next_look_) [[unlikely]]
+  // `entered` is the digest of the entry that `left` has taken.
+  void pass(Digest entered, const packet::Digested& left, Nanos time) {
+    if (time >= next_look_) [[unlikely]]
       look(time);
-    if (!has(entered, left, time)) return false;
-    names_.add(entered);
-    if (left.digest != entered) names_.add(left.digest);
-    return true;
+    if (slice_of(left) >= sure_ || has(entered, left)) [[unlikely]]
+      record(entered, left);
   }
+
+  // The same for an exit that found no recent entry. Returns whether it may be an old packet.
+  bool may_be_old(Digest entered, const packet::Digested& left, Nanos time);
 
  private:
   static constexpr Nanos kKept = 34 * kSecond;  // Longer than a verifier recalls a blocked packet.
-  static constexpr Nanos kLookEvery = 100 * kMillisecond;
+  static constexpr Nanos kKeptWithoutDrops = 4 * kSecond;
   static constexpr size_t kMostWords = 1 << 17;  // So it takes 2 MB at most.
+  static constexpr uint32_t kSlices = 256;
 
-  bool has(Digest entered, const packet::Digested& left, Nanos time) const {
-    if (time <= unsure_until_) return true;
-    if (time <= formers_until_ &&
-        (!left.has_former || entered != left.digest || names_.may_have(left.former.digest)))
-      return true;
+  struct Missed {
+    Nanos until = 0;
+    uint64_t packets = 0;
+  };
+
+  static uint32_t slice_of(const packet::Digested& packet) { return packet.digest % kSlices; }
+
+  bool has(Digest entered, const packet::Digested& left) const {
+    if (now_ <= formers_until_ && (!left.has_former || names_.may_have(left.former.digest))) return true;
     return !names_.empty() &&
            (names_.may_have(entered) || (left.digest != entered && names_.may_have(left.digest)));
   }
 
-  void look(Nanos time) {
-    const Nanos missed = std::max(lapses_.last_missed(chain_, Side::kIn), lapses_.last_stall_end());
-    // An unseen packet may have taken its twin's place before the lapse was known.
-    if (missed > unseen_until_) {
-      unseen_until_ = missed;
-      unsure_until_ = std::max(unsure_until_, std::max(missed, next_look_) + kKept);
-    }
-    next_look_ = std::max(next_look_, time + kLookEvery);
-    names_.advance(next_look_ - kLookEvery);
+  void add_names_of(const packet::Digested& packet) {
+    names_.add(packet.digest);
+    if (packet.has_former) names_.add(packet.former.digest);
   }
+
+  void record(Digest entered, const packet::Digested& left);
+  bool take_missed(const packet::Digested& left);
+  void record_all(Nanos until);
+  void doubt_all(Nanos until);
+  void record_slices(uint32_t end);
+  void look(Nanos time);
+
+  Nanos next_look_ = kLongAgo;
+  uint32_t sure_ = kSlices;      // The slices below this are known in full,
+  uint32_t recorded_ = kSlices;  // and the others below this are being recorded.
+
+  // The times from here on are by a clock that stands still while the tap stalls.
+  Nanos now_ = kLongAgo;
+  Nanos formers_until_ = kLongAgo;
+  RecentNames names_{kKept, kMostWords};
+  Nanos stalled_;
+
+  Nanos recorded_until_ = kLongAgo;
+  Nanos unsure_until_ = kLongAgo;  // After that, no more than `missed_` has can be unseen in those slices.
+  Nanos recorded_since_ = kLongAgo;
+  size_t recorded_names_ = 0;  // Since then.
 
   const LapseLog& lapses_;
   ChainId chain_;
-  Nanos unseen_until_;
-  Nanos unsure_until_;
-  Nanos formers_until_ = kLongAgo;
-  Nanos next_look_ = kLongAgo;
-  RecentNames names_{kKept, kMostWords};
+  bool recuts_;
+  uint64_t unlogged_;                        // As many as it has heard of.
+  std::vector<Missed> missed_;               // Their ends never fall.
+  packet::Marks parted_{kKeptWithoutDrops};  // The connections of which a missed packet is leaving in pieces.
 };
 
 }  // namespace cw::tap

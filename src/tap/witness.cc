@@ -31,35 +31,45 @@ Witness::Witness(Logs& logs, const Settings& settings, Nanos since, Knowledge& k
                                                 std::move(tables));
   for (auto& [permission, until] : known_.holds_until)
     until = (settings.allowed & permission) != 0 ? kForever : std::min(until, since + kLongestHold);
-  take_old_names(since);
+  std::shared_ptr<OldNames> old_names = take_old_names(since);
   if (!settings.may_drop) return;
+  old_names_ = std::move(old_names);
   out_.on_pull([this](Nanos through) {
     cutter_.note_pull(through);
     return kForever;
   });
-  lister_.emplace(in_, [this](const Sighting& absent) {
-    cutter_.note_absent(absent.time);
-    if (old_names_) old_names_->add(absent.digest, absent.time);
+  lister_.emplace(in_, [this](const packet::Digested& absent, Nanos entered) {
+    cutter_.note_absent(entered);
+    if (old_names_) old_names_->add(absent, entered);
     if (needs_ties() || settings_.may_send) return;
-    absent_.expire(absent.time);
-    absent_.add(absent.digest, absent.time);
+    absent_.expire(entered);
+    absent_.add(absent.digest, entered);
   });
 }
 
-void Witness::take_old_names(Nanos since) {
-  const auto earlier = known_.old_names.extract(settings_.leg);
-  if (!settings_.may_drop || settings_.may_send) return;
-  if (earlier) {
-    const auto& [names, before] = earlier.mapped();
+// Null if the function may both drop and send. Any exit may then be its own, and the packet still be held.
+std::shared_ptr<OldNames> Witness::take_old_names(Nanos since) {
+  if (std::exchange(known_.version, settings_.version) != settings_.version)
+    known_.older_names = std::exchange(known_.old_names, {});
+  const auto earlier = known_.older_names.extract(settings_.print);
+  if (settings_.may_drop && settings_.may_send) return nullptr;
+  std::shared_ptr<OldNames> names;
+  if (earlier && keeps_ties(earlier.mapped().second.allowed, settings_.allowed)) {
+    const Settings& before = earlier.mapped().second;
     const bool has_new_key = before.key != settings_.key;
-    if (before.print == settings_.print && (!has_new_key || before.key == settings_.former_key))
-      old_names_ = names;
-    if (has_new_key) names->change_key(since);
+    const bool keeps_former = before.former_key && before.former_key == settings_.former_key;
+    if (has_new_key ? keeps_former || before.key == settings_.former_key
+                    : before.has_field_code == settings_.has_field_code) {
+      names = earlier.mapped().first;
+      if (has_new_key) names->change_key(since, keeps_former);
+      if (settings_.may_drop && !before.may_drop) names->begin_dropping(since);
+    }
   }
-  if (!old_names_)
-    old_names_ =
-        std::make_shared<OldNames>(logs_.lapses(), settings_.chain, settings_.follows ? since : kLongAgo);
-  known_.old_names.try_emplace(settings_.leg, old_names_, settings_);
+  if (!names)
+    names = std::make_shared<OldNames>(logs_.lapses(), settings_.chain, (settings_.allowed & kNormalize) != 0,
+                                       settings_.follows ? since : kLongAgo);
+  known_.old_names.try_emplace(settings_.print, names, settings_);
+  return names;
 }
 
 Witness::~Witness() {
@@ -129,6 +139,8 @@ void Witness::enter(Bytes frame, const packet::Digested& packet, Nanos time, Nan
     known_.vlans->enter(frame, packet.digest, time);
   if (watches_flags(flags)) [[unlikely]]
     known_.flags->enter(packet.digest, flags, time);
+  if (packet.has_former && old_names_) [[unlikely]]
+    old_names_->rename(packet);
   if (lister_) return lister_->enter(packet, family, time);
   ++inside_;
   inside_sum_ += packet.digest;
@@ -168,11 +180,13 @@ void Witness::leave_with_care(Bytes frame, const packet::Digested& packet, Nanos
   } else if (packet.has_trailer) {
     weigh_trailer(frame, allowed, tied, time);
   }
-  for (const Digest digest : tied.entered) tick_off(digest, packet, time);
+  const bool is_forgotten = std::ranges::count(tied.edits, TieKind::kForgotten, &Edit::kind) > 0;
+  for (const Digest digest : tied.entered) tick_off(digest, packet, time, is_forgotten);
+  if (old_names_ && is_forgotten && tied.entered.empty()) old_names_->pass(packet.digest, packet, time);
   // Its ties have found what it was, and that it may not leave so.
   if (old_names_ && tied.entered.empty() &&
       std::ranges::count(tied.edits, TieKind::kRefused, &Edit::kind) > 0 &&
-      !old_names_->leave(packet.digest, packet, time, true))
+      !old_names_->may_be_old(packet.digest, packet, time))
     out_.mark_unentered(packet.digest);
   for (const Edit& edit : tied.edits) out_.tie(edit);
   const bool may_retag = (allowed & kRetag) != 0;
@@ -243,16 +257,18 @@ void Witness::weigh_trailer(Bytes frame, Permissions allowed, Tied& tied, Nanos 
   tied.edits.resize(1);
 }
 
-void Witness::tick_off(Digest entered, const packet::Digested& left, Nanos time) {
+void Witness::tick_off(Digest entered, const packet::Digested& left, Nanos time, bool is_untied) {
   if (lister_) {
     if (lister_->leave(entered, time)) [[likely]] {
-      if (old_names_) old_names_->leave(entered, left, time, false);
+      if (old_names_) old_names_->pass(entered, left, time);
       return;
     }
     if (!absent_.take(entered)) suspect(time);
     if (!old_names_) return;
-    lister_->log_due(time);  // It may have overlooked a copy that is overdue.
-    if (!old_names_->leave(entered, left, time, true)) out_.mark_unentered(left.digest);
+    // A verifier may find an entry for these, or need none. So they must not use up what was missed.
+    if (is_untied || lister_->may_overlook(entered) || out_.has_alias(left.digest))
+      return old_names_->pass(entered, left, time);
+    if (!old_names_->may_be_old(entered, left, time)) out_.mark_unentered(left.digest);
     return;
   }
   inside_sum_ -= entered;

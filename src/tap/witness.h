@@ -31,7 +31,8 @@ class Witness {
     bool follows = false;  // The function may hold packets from before these logs.
     bool watches = false;  // What the tap misses reaches the function all the same.
     std::optional<Key> former_key;
-    size_t print = 0;  // Of the chain's other settings, which say what it logs and how.
+    bool has_field_code = false;  // Names depend on that as on the key.
+    size_t print = 0;  // Of the other settings that say which packets the leg logs, and by what names.
   };
 
   // What is known of the packets inside the function. Its legs share this, since an answer to a packet may
@@ -49,8 +50,11 @@ class Witness {
         {{kTrailer, kLongAgo}, {kLinkTalk, kLongAgo}, {kRetag, kLongAgo}}};
     uint64_t unlogged = 0;  // As many as the ties have been told of.
     Nanos suspected_until = kLongAgo;
-    // By leg, with the settings of their last witness. The next process begins without.
-    std::map<uint8_t, std::pair<std::shared_ptr<OldNames>, Settings>> old_names;
+    // By their legs' prints, with the settings of their last witness. The next process begins without.
+    using OldNamesByLeg = std::map<size_t, std::pair<std::shared_ptr<OldNames>, Settings>>;
+    OldNamesByLeg old_names;
+    OldNamesByLeg older_names;  // Those of the version before, until a leg takes them.
+    uint32_t version = 0;
 
     // For the node's next process, as base/snapshot.h has it. That gives `ties` the chain's key.
     void keep(auto& snapshot) {
@@ -97,7 +101,7 @@ class Witness {
   bool tells_chatter(const packet::Digested& packet) const {
     return packet.chatter != packet::Chatter::kNone && !settings_.may_send;
   }
-  void take_old_names(Nanos since);
+  std::shared_ptr<OldNames> take_old_names(Nanos since);
   RecentExtras& extras();
   bool watches_vlans(Bytes frame, Nanos time);
   bool keeps_vlans(Bytes frame, Tag tag, bool may_retag, const Tied& tied, Nanos time);
@@ -109,7 +113,7 @@ class Witness {
   void tell_ties_of_lapses();
   void tie_to_unselected(Bytes frame, const packet::Digested& packet, Tied& tied, Nanos time) const;
   void weigh_trailer(Bytes frame, Permissions allowed, Tied& tied, Nanos time);
-  void tick_off(Digest entered, const packet::Digested& left, Nanos time);
+  void tick_off(Digest entered, const packet::Digested& left, Nanos time, bool is_untied = false);
   void suspect(Nanos time);
 
   Log& in_;

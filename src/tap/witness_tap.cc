@@ -1,19 +1,23 @@
 #include "tap/witness_tap.h"
 
+#include <fmt/ranges.h>
+
 #include "base/snapshot.h"
 
 namespace cw::tap {
 namespace {
 
-size_t print_without_keys(pb::Chain settings) {
-  settings.clear_version();
-  settings.clear_key();
-  settings.clear_former_key();
-  settings.clear_remembered();
-  settings.clear_changed_at();
-  settings.clear_made();
-  settings.clear_added_at();
-  return std::hash<std::string>()(settings.SerializeAsString());
+// A Witness::Settings::print. The tap's wiring is left out, since no knowledge outlives that.
+size_t print_of(const pb::Chain& settings, const Leg& leg) {
+  std::string text = fmt::format("{} {} {} {}", settings.no_link_talk(), settings.new_fragment_ids(),
+                                 leg.back, fmt::join(settings.select(), "\n"));
+  // The lists of selectors that tell the function's legs apart, and which of them this one's packets fit.
+  for (Marks mark = 1; const std::vector<std::string>& list : marked_selectors(settings)) {
+    if ((leg.asked & mark) != 0)
+      text += fmt::format("\n\n{} {}", (leg.wanted & mark) != 0, fmt::join(list, "\n"));
+    mark <<= 1;
+  }
+  return std::hash<std::string>()(text);
 }
 
 }  // namespace
@@ -55,13 +59,13 @@ std::unique_ptr<Tap::Chain> WitnessTap::begin(const pb::Chain& settings, const K
   const pb::Function& function = settings.functions(place.function);
   const bool watches = !place.points[0].empty();
   const Result<Key> former = Key::from_bytes(settings.former_key());
-  const size_t print = print_without_keys(settings);
   std::vector<Witness::Settings> own;
   for (uint8_t index = 0; const Leg& leg : legs_of(settings)) {
     if (leg.function == place.function) {
       own.push_back({settings.id(), settings.version(), index, leg.may_drop, leg.may_send,
                      permissions_of(function), key, had_a_log(settings) || watches, watches,
-                     former ? std::optional(*former) : std::nullopt, print});
+                     former ? std::optional(*former) : std::nullopt, rewrites_fields(settings),
+                     print_of(settings, leg)});
     }
     ++index;
   }

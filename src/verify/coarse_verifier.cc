@@ -303,8 +303,16 @@ void CoarseVerifier::follow_saved() {
 
 // A function may let go what it blocked before the logs begin, even if it may no longer drop.
 void CoarseVerifier::follow_function(size_t index, const decide::Core* core) {
-  if (core == nullptr) return;
   Hop& hop = hops_[index];
+  // An old packet may leave in its twin's place again and again. Only the witness knows what such a twin is
+  // rewritten to, so once one may be inside, only the exits that it lists are told.
+  const auto allow_for_twins = [&](Nanos from) {
+    constexpr Nanos kLongerThanAnyCount = 3600 * kSecond;
+    if (shape_[index].rules.may_drop && shape_[index].rules.rewrites)
+      hop.old_packets.add(from, now_ + kLongerThanAnyCount, Allowances::kAny);
+  };
+  allow_for_twins(now_ + hop.kept);
+  if (core == nullptr) return;
   const int number = static_cast<int>(index);
   const decide::Late held = core->held({&number, 1});
   Nanos any_until = std::max(held.any_until, held.unlogged_until);
@@ -313,6 +321,7 @@ void CoarseVerifier::follow_function(size_t index, const decide::Core* core) {
     const bool is_named = shape_[index].rules.may_drop && !shape_[index].rules.rewrites;
     is_named ? hop.transit->recall(name) : void(any_until = std::max(any_until, until));
   }
+  if (any_until > told_until_) allow_for_twins(kLongAgo);
   // The core no longer lists what came out before its present, and the count never saw that enter.
   if (shape_[index].rules.may_drop) any_until = std::max({any_until, core->troubled_until(), told_until_});
   hop.old_packets.add(kLongAgo, any_until + kWidestTime, Allowances::kAny);

@@ -51,6 +51,83 @@ TEST(OldNames, N5100_NoneIsListedSoonAfterAStartOrALapse) {
   EXPECT_THAT(watched.unentered(), ElementsAre(2, 4));
 }
 
+void miss(Watched& watched, Nanos time, uint64_t packets) {
+  watched.logs.lapses().add({Lapse::Kind::kUnlogged, Side::kIn, time, time, packets, 1});
+}
+
+TEST(OldNames, N5100_AMissHidesNoMoreThanItsCount) {
+  Watched watched(false);
+  miss(watched, kSecond, 2);
+  watched.enter(9, 2 * kSecond);
+  watched.leave(9, 2 * kSecond);
+  miss(watched, 20 * kSecond, 1);
+  watched.leave(1, 21 * kSecond);
+  for (const Digest digest : {2, 3, 4}) watched.leave(digest, 40 * kSecond);
+  EXPECT_THAT(watched.unentered(), ElementsAre(3, 4));
+}
+
+TEST(OldNames, N5100_CopiesThatLeaveOutOfOrderUseUpNoMiss) {
+  Watched watched(false);
+  miss(watched, kSecond, 1);
+  for (const Digest digest : {1, 1, 2, 3}) watched.enter(digest, 2 * kSecond);
+  for (const Digest digest : {3, 2, 1, 1, 4}) watched.leave(digest, 2 * kSecond);
+  EXPECT_THAT(watched.unentered(), IsEmpty());
+}
+
+TEST(OldNames, N5100_AStallOnlyKeepsNamesLonger) {
+  Watched watched(false);
+  watched.enter(1, kSecond);
+  watched.leave(2, 2 * kSecond);
+  for (Nanos time = 2 * kSecond; time < 80 * kSecond; time += 20 * kSecond) {
+    watched.logs.lapses().add({Lapse::Kind::kStall, Side::kIn, time, time + 15 * kSecond});
+    watched.leave(time, time + 16 * kSecond);
+  }
+  watched.leave(1, 90 * kSecond);
+  EXPECT_THAT(watched.unentered(), testing::AllOf(testing::SizeIs(5), testing::Not(testing::Contains(1))));
+}
+
+TEST(OldNames, N5100_AFunctionThatCouldNotDropHeldNothingForLong) {
+  Logs logs{Role::kWitness, 1};
+  Witness::Knowledge known;
+  {
+    const Witness before(logs, {.chain = 1, .version = 1}, 0, known);
+  }
+  Witness witness(logs, {.chain = 1, .version = 2, .may_drop = true, .follows = true}, 50 * kSecond, known);
+  witness.leave({}, {.digest = 1}, 53 * kSecond);
+  witness.leave({}, {.digest = 2}, 55 * kSecond);
+  Log& log = *logs.find({1, 0, Side::kOut});
+  log.close();
+  EXPECT_THAT(log.read(log.open_run() - 1).unentered, ElementsAre(2));
+}
+
+// 150,000 packets pass a second, and 34 s of those would fill the filter. Streams of copies are out of
+// step from the start, and one ends each second.
+TEST(OldNames, N5100_ABusyFunctionsWitnessBecomesSureAgain) {
+  constexpr Nanos kPeriod = 20 * kSecond;
+  std::mt19937_64 random(1);
+  const LapseLog lapses;
+  OldNames names(lapses, 1, false, 0);
+  std::vector<Digest> streams(400);
+  for (Digest& stream : streams) stream = random() & kDigestMask;
+  int mistaken = 0;
+  for (Nanos time = 0; time < 400 * kSecond; time += 100 * kMillisecond) {
+    for (int packet = 0; packet < 15'000; ++packet) {
+      const Digest digest = random() & kDigestMask;
+      names.pass(digest, {.digest = digest}, time);
+    }
+    if (time % kPeriod == 0) {
+      for (const Digest stream : streams) names.pass(stream, {.digest = stream}, time);
+    }
+    if (time % kSecond == 0) {
+      EXPECT_TRUE(names.may_be_old(streams.back(), {.digest = streams.back()}, time)) << time;
+      streams.pop_back();
+    }
+    const Digest forged = random() & kDigestMask;
+    if (time >= 390 * kSecond) mistaken += names.may_be_old(forged, {.digest = forged}, time) ? 1 : 0;
+  }
+  EXPECT_LE(mistaken, 5);  // Of 100.
+}
+
 // Streams of copies begin before the witness does, and it misses some. Each is held for a whole number of
 // periods, so an exit meets the entry of a later copy.
 TEST(OldNames, N5100_NoPacketOfAnHonestFunctionIsListed) {

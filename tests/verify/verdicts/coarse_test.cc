@@ -345,12 +345,11 @@ TEST_P(LateFirewall, N5100_IsNotAccusedAmidTroubles) {
 }
 
 class LateNat : public LateFirewall {};
-INSTANTIATE_TEST_SUITE_P(, LateNat, testing::Values(54));
+INSTANTIATE_TEST_SUITE_P(, LateNat, testing::Values(54, 72, 84, 90, 96, 102, 270));
 
-TEST_P(LateNat, Open_N5702_IsNotAccusedOfWhatItsWitnessMissed) {
+TEST_P(LateNat, N5702_IsNotAccusedOfWhatItsWitnessMissed) {
   add_troubles();
-  const PlayedChain::Counts found = told();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, IsEmpty()), "firewall");
+  EXPECT_THAT(told(), IsEmpty());
 }
 
 TEST_F(Coarse, Open_N5700_TellsTheInjectionsJustAfterANewKey) {
