@@ -10,6 +10,7 @@
 #include "lab/live/fleet_report.h"
 #include "lab/live/founding.h"
 #include "lab/live/planned_kills.h"
+#include "lab/live/port_churn.h"
 #include "lab/live/testbed.h"
 #include "lab/live/verdict_log.h"
 #include "os/files.h"
@@ -68,6 +69,10 @@ void add_plan_flags(CLI::App& command, Fleet& fleet) {
                "The same for the ledger node that leads group 1");
   add_duration(command, "--kill-controller", fleet.kills.controller_at, "And the one that leads group 0");
   add_duration(command, "--down-for", fleet.kills.down_for, "How long each of those stays down");
+  command
+      .add_option("--port-changes", fleet.workload.port_changes,
+                  "Guests that come or go each second, on each host that has chains")
+      ->check(CLI::Range(0.01, 200.0));
   command.add_option("--big-hosts", fleet.big_hosts,
                      "How many of the hosts after the control hosts are larger than the rest");
   command.add_option("--big-share", fleet.big_share, "Each server on those gets this many times the load")
@@ -249,14 +254,20 @@ std::set<std::string> spread_over(const Plan& plan, const std::string& host) {
   return hosts;
 }
 
-Status save_report(const Fleet& fleet, const Plan& plan, const Summary& summary) {
+Status save_report(const Fleet& fleet, const Plan& plan, const Summary& summary,
+                   const PortChanges& port_changes) {
   const std::string& host = fleet.shape.hosts[fleet.index];
   std::vector<FaultSpan> kills;
   for (const Nanos at : {fleet.kills.verifier_at, fleet.kills.leader_at, fleet.kills.controller_at}) {
     if (at > 0) kills.emplace_back(at / kSecond, (at + fleet.kills.down_for) / kSecond);
   }
-  const nlohmann::json report = HostReport{
-      host, fleet.shape.hosts.size(), fleet.zone_of(fleet.index), spread_over(plan, host), kills, summary};
+  const nlohmann::json report = HostReport{host,
+                                           fleet.shape.hosts.size(),
+                                           fleet.zone_of(fleet.index),
+                                           spread_over(plan, host),
+                                           kills,
+                                           summary,
+                                           port_changes};
   return io::write_file(fleet.out, report.dump() + "\n");
 }
 
@@ -281,10 +292,15 @@ Result<int> run(Fleet& fleet) {
                format_duration(std::max<Nanos>(0, schedule.start - lab_now())));
   }
 
+  PortChurn churn((*testbed)->plan(), host,
+                  {std::max(schedule.measured().from, lab_now()), schedule.measured().to});
   const Result<Summary> checked = check_host(fleet, **testbed, end);
   if (!checked) return checked.error();
+  const Result<PortChanges> port_changes = churn.finish();
+  if (!port_changes) return port_changes.error();
   const Summary& summary = *checked;
-  if (Status saved = save_report(fleet, (*testbed)->plan(), summary); !saved) return saved.error();
+  if (Status saved = save_report(fleet, (*testbed)->plan(), summary, *port_changes); !saved)
+    return saved.error();
   const Tally tally = summary.all();
   fmt::print("{}: {} of {} packets timely, {} wrong verdicts, {} packets without one\n", host, tally.timely,
              tally.offered, tally.wrong(), tally.unjudged);

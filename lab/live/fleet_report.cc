@@ -11,6 +11,7 @@ FleetResult merge_reports(HostReports reports, const CausedFaults& faults) {
   constexpr size_t kWorstHosts = 5;
   assert(!reports.empty());
   Summary total;
+  PortChanges port_changes;
   std::multimap<double, std::string> by_coverage;
   const auto lasted = [&](const std::string& host) {
     return reports.contains(host) && reports.at(host).zone != faults.cut_off_zone;
@@ -20,6 +21,7 @@ FleetResult merge_reports(HostReports reports, const CausedFaults& faults) {
     if (!std::ranges::all_of(report.spread_over, lasted)) std::swap(summary.spread, summary.severed);
     if (!lasted(host)) summary.add({.severed = std::exchange(summary.local, {})});
     total.add(summary);
+    port_changes.add(report.port_changes);
     if (const Tally tally = summary.all(); tally.offered > 0)
       by_coverage.emplace(1.0 * tally.timely / tally.offered, host);
   }
@@ -31,6 +33,9 @@ FleetResult merge_reports(HostReports reports, const CausedFaults& faults) {
   const Tally all = total.all();
   nlohmann::ordered_json figures = figures_of(total);
   figures["hosts_missing"] = any.fleet_hosts - std::min(any.fleet_hosts, reports.size());
+  figures["port_changes"] = {{"made", port_changes.made},
+                             {"failed", port_changes.failed},
+                             {"slowest_ms", port_changes.slowest / kMillisecond}};
   figures["outside_faults"] = figures_outside(spans, all);
   for (const FaultSpan& span : spans)
     figures["faults"][fmt::format("{}-{}", span.first, span.second)] = figures_after(span, all);

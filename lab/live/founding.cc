@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "cli/operator_client.h"
 #include "lab/live/station_runner.h"
 #include "os/files.h"
 #include "setup/setup.h"
@@ -24,14 +23,20 @@ Status found_cluster(const Plan& plan) {
   return node::set_up(settings);
 }
 
-Status add_remaining_chains(const Plan& plan, Nanos deadline) {
+Result<cli::OperatorClient> open_as_operator(const Plan& plan, size_t step) {
   const node::DataFolder& data = plan.settings.data;
   const Result<std::string> token = io::read_trimmed(data.operator_token());
   if (!token) return token.error();
-  auto http =
-      http::Client::open({.urls = plan.gateway_urls(), .token = *token, .authority = data.authority()});
+  std::vector<std::string> urls = plan.gateway_urls();
+  std::ranges::rotate(urls, urls.begin() + static_cast<ptrdiff_t>(step % urls.size()));
+  auto http = http::Client::open({.urls = urls, .token = *token, .authority = data.authority()});
   if (!http) return http.error();
-  cli::OperatorClient client(std::move(*http), false);
+  return cli::OperatorClient(std::move(*http), false);
+}
+
+Status add_remaining_chains(const Plan& plan, Nanos deadline) {
+  Result<cli::OperatorClient> client = open_as_operator(plan);
+  if (!client) return client.error();
   // Group 0 reads the points of every chain at a batch's taps (N1910), so a batch keeps to few servers.
   std::vector<const ChainPlan*> chains;
   for (const ChainPlan& chain : plan.chains | std::views::drop(kFoundingChains)) chains.push_back(&chain);
@@ -40,7 +45,7 @@ Status add_remaining_chains(const Plan& plan, Nanos deadline) {
     pb::ApplySpecs batch;
     for (size_t i = next; i < std::min(next + kChainsInABatch, chains.size()); ++i)
       *batch.add_chains() = plan.spec(*chains[i]);
-    const auto answer = client.ask<pb::ChangeAnswer>("POST", "apply", &batch);
+    const auto answer = client->ask<pb::ChangeAnswer>("POST", "apply", &batch);
     if (!answer && lab_now() > deadline) return answer.error();
     if (!answer) sleep_until(lab_now() + kRetryAfter);
     if (answer) next += kChainsInABatch;

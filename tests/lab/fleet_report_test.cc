@@ -37,6 +37,14 @@ TEST(FleetReport, EachFaultHasTheRecoveryOfTheChainsThatLostNoTap) {
   EXPECT_EQ(faults["90-90"]["current_ms"], 0);
 }
 
+TEST(FleetReport, PortChangesAreAddedUp) {
+  HostReports reports = three_zones();
+  reports["a"].port_changes = {100, 1, 300 * kMillisecond};
+  reports["b"].port_changes = {50, 2, 200 * kMillisecond};
+  EXPECT_EQ(merge_reports(reports, {}).figures["port_changes"].dump(),
+            R"({"made":150,"failed":3,"slowest_ms":300})");
+}
+
 TEST(FleetReport, AVerdictLostInACutOffZoneCounts) {
   HostReports reports = three_zones();
   reports.erase("c");
