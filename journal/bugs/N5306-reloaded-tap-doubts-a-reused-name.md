@@ -1,14 +1,15 @@
-# N5306: Just after a reload, a tap may doubt an interface whose name another port has had.
+# N5306: Just after a reload, a tap may doubt an interface that shows an absent port's guest.
 
-Status: open
+Status: fixed
 Class: CAUTIOUS
 
-**Found by.** `bench cloud --seed 8`, once in seven reloads of that bench.
+**Found by.** `bench cloud --seed 8`, in three of its runs.
 
-**How it showed.** Both taps went on with their logs. Half a second later each said that an interface "may be its own, with a new name or address", and about 2 s of the chain read `tap_blind`.
+**How it showed.** Both taps said that an interface "may be its own, with a new name or address", during the handover or just after. They then went on with no log, or about 2 s of the chain read `tap_blind`.
 
-In a later run with that seed they said so during the handover, and went on with no log. Two deeds fell into that gap.
+**Cause.** We first blamed a reused name. But the interface was the migrating guest's other one, which the bench has in the same namespace. A new process took itself to have a gap in its news, and so searched all interfaces for each absent port.
+It did the same for a row that came with the cluster's first answer. A migration that begins during a reload always has such a row, since its `put` waits for the new process.
 
-**Cause.** Not traced. By reading, `Bindings` takes a row that comes with the cluster's first answer for one whose guest may have come long ago. `Watcher::inherit` does not tell it that the predecessor had the rows confirmed.
+**Rule.** A reload is no gap. The old process had all news until the new one listened, and says for which ports it knows of no candidate. Those need no search, and nor does a later row. Every other port is searched for as before, once the old process has spoken.
 
-**Test.** None yet.
+**Test.** `PortsTest.N5306_*`.

@@ -5,8 +5,13 @@
 #include <algorithm>
 #include <ranges>
 
+#include "os/clock.h"
+
 namespace cw::kernel {
 namespace {
+
+// No news comes from another namespace.
+constexpr Nanos kLookAbroadEvery = kSecond;
 
 bool is_port(const Bindings::Key& key) { return !key.identities.empty(); }
 
@@ -44,6 +49,42 @@ void Bindings::set_chain(ChainId chain, const Wanted& wanted, bool confirmed) {
 }
 
 void Bindings::review_soon(Binding& binding) { has_work_ = binding.is_unsure = true; }
+
+bool Bindings::has_work() const { return has_work_ || io::monotonic_now() >= look_abroad_at_; }
+
+bool Bindings::is_absent(const Key& key) const {
+  const Binding& binding = bindings_.at(key);
+  return binding.outcome.interface == 0 && !binding.outcome.is_blind && binding.suspects.empty() &&
+         !binding.has_gap && !binding.is_unsure;
+}
+
+// If it has lost news itself, it has searched already.
+void Bindings::vouch(ChainId chain, std::span<const Key> absent) {
+  confirmed_.insert(chain);
+  for (const Key& key : absent) bindings_.at(key).has_gap &= !succeeds_;
+}
+
+void Bindings::end_succession() {
+  succeeds_ = false;
+  for (auto& [key, binding] : bindings_) {
+    if (binding.is_wanted && binding.has_gap) review_soon(binding);
+  }
+}
+
+// One that has gone from there may have moved again, so that is a gap in the news.
+void Bindings::look_abroad() {
+  bool is_any_left = false;
+  for (auto& [key, binding] : bindings_) {
+    const auto has_gone = [](const Place& place) { return is_missing(find_link(place.second, place.first)); };
+    if (std::erase_if(binding.abroad, has_gone) > 0) {
+      binding.has_gap = true;
+      links_.reset();
+      review_soon(binding);
+    }
+    is_any_left |= !binding.abroad.empty();
+  }
+  look_abroad_at_ = is_any_left ? io::monotonic_now() + kLookAbroadEvery : kForever;
+}
 
 // A port that gains or loses an address is still the same guest's.
 void Bindings::inherit(const Key& key, const Wanted& wanted) {
@@ -107,6 +148,8 @@ void Bindings::follow(const Key& key, Binding& binding, const LinkNews& news) {
 
 std::vector<Bindings::Change> Bindings::hear(const LinkNews& news) {
   if (news.is_incomplete || !news.names.empty() || (links_ && !*links_)) links_.reset();
+  succeeds_ &= !news.is_incomplete;
+  if (io::monotonic_now() >= look_abroad_at_) look_abroad();
   has_work_ = false;
   std::vector<Change> changes;
   for (auto& [key, binding] : bindings_) {
@@ -210,13 +253,14 @@ void Bindings::resolve(const Key& key, Binding& binding) {
   binding.is_unsure = !search(key, binding);
   if (binding.is_unsure) outcome = unanswered;
   weigh_suspects(key, binding);
-  if (binding.has_left)
+  if (binding.has_left || !binding.abroad.empty())
     outcome = {0, true, fmt::format("interface {} has moved to another network namespace", key.name)};
 }
 
 // While there was no news, its interface may have got any name in any namespace. It looks only then, since
 // any tenant with a veth can show any address. For that reason too it takes none that it finds.
 Status Bindings::search(const Key& key, Binding& binding) {
+  if (succeeds_) return {};
   if (binding.has_gap && (binding.last || is_port(key))) {
     if (!links_) links_ = list_links();
     if (!*links_) return links_->error();
@@ -225,10 +269,16 @@ Status Bindings::search(const Key& key, Binding& binding) {
           guest_can_hide(link, key) && std::ranges::count(key.identities, link.address) > 0;
       const bool shows_guest =
           knows_guest(key, binding) && !is_guests_end && owner_of(link, key, binding) == Owner::kOwn;
-      const bool had_name = guest_can_hide(link, key) && !link.is_abroad && mark_of(link, key.name);
+      const bool had_name = guest_can_hide(link, key) && !link.space && mark_of(link, key.name);
       if (!link.guest || !(shows_guest || had_name || is_last(link, binding))) continue;
-      binding.has_left |= link.is_abroad;
-      if (!link.is_abroad) binding.suspects.insert(link.index);
+      if (!link.space) {
+        binding.suspects.insert(link.index);
+      } else if (is_last(link, binding) || mark_of(link, key.name)) {
+        binding.has_left = true;
+      } else {
+        binding.abroad.emplace(*link.space, link.index);
+        look_abroad_at_ = std::min(look_abroad_at_, io::monotonic_now() + kLookAbroadEvery);
+      }
     }
   }
   binding.has_gap = false;
@@ -282,6 +332,7 @@ void Bindings::keep(const Link& link, const Key& key, Binding& binding) {
   binding.has_run = has_run;
   binding.has_gap = binding.has_left = false;
   binding.suspects.clear();
+  binding.abroad.clear();
 }
 
 }  // namespace cw::kernel

@@ -58,8 +58,16 @@ class Bindings {
 
   const Outcome& at(const Key& key) const { return bindings_.at(key).outcome; }
 
+  bool is_absent(const Key& key) const;  // No interface may be its own, whether that runs or not.
+
   std::vector<Change> hear(const LinkNews& news);
-  bool has_work() const { return has_work_; }  // For hear(), even without news.
+  bool has_work() const;  // For hear(), even without news.
+
+  // A process that takes over from another has no gap in its news, if that one vouches for the chain's keys,
+  // and for those of them that are absent. So it searches for none in between. Call hear() after the last.
+  void begin_succession() { succeeds_ = true; }
+  void vouch(ChainId chain, std::span<const Key> absent);
+  void end_succession();
 
   // What the cluster is to keep, and what it has kept.
   pb::SavedBindings of_names() const;
@@ -69,6 +77,8 @@ class Bindings {
   void save();
 
  private:
+  using Place = std::pair<int32_t, int>;  // A namespace's id, and an index in it.
+
   struct Binding {
     bool is_wanted = false;  // Otherwise only the file has it so far.
     std::set<MacAddress> listed;
@@ -78,6 +88,7 @@ class Bindings {
     bool is_unsure = false;    // Any news makes it ask again.
     bool has_gap = false;      // It lacks some news, and has yet to look at every interface instead.
     bool has_left = false;     // Its interface may live on in another namespace.
+    std::set<Place> abroad;    // Interfaces there that only showed its guest's address, as any may.
     std::set<int> suspects;    // Living interfaces that may be its own, though it cannot take them.
     std::set<int> strangers;   // Those that are known to be other ports'.
     std::set<int> met;         // The living interfaces that it has judged.
@@ -98,6 +109,7 @@ class Bindings {
   bool is_another_ports(const Link& link, const Key& key) const;
   void weigh_suspects(const Key& key, Binding& binding);
   void keep(const Link& link, const Key& key, Binding& binding);
+  void look_abroad();
   void review_soon(Binding& binding);
 
   // These are in saved_bindings.cc.
@@ -111,7 +123,9 @@ class Bindings {
   std::set<ChainId> confirmed_;                     // The chains of which it has had every key.
   std::optional<Result<std::vector<Link>>> links_;  // All that there are, until there is news of any.
   bool awaits_recall_;
+  bool succeeds_ = false;
   bool has_work_ = false;
+  Nanos look_abroad_at_ = kForever;
   bool is_unsaved_ = false;
   Nanos retry_at_ = kForever;  // After a write that failed.
   std::future<bool> saving_;

@@ -165,14 +165,15 @@ bool is_up(int device) {
 
 // A bridge with no port loses its carrier once it is given an address, as udev gives one to each. Its macvlan
 // devices would then take no frame.
-Status add_dead_end(int bridge, uint32_t group) {
+Result<int> add_dead_end(int bridge, uint32_t group) {
   const Result<int> port =
       make_device("cwhend", group, "ifb", [&](Netlink& request) { request.add_value(IFLA_MASTER, bridge); });
   if (!port) return port.error();
   const Status added = Netlink(RTM_NEWQDISC, kNew, tcmsg{.tcm_ifindex = *port, .tcm_parent = TC_H_ROOT})
                            .add(TCA_KIND, "blackhole")
                            .send("give the port of the tagger's hub a blackhole qdisc");
-  return added ? bring_up(*port) : added;
+  const Status up = added ? bring_up(*port) : added;
+  return up ? port : up.error();
 }
 
 }  // namespace
@@ -216,7 +217,9 @@ Status HoldQueues::make_hub() {
   const Result<int> made = make_device("cwhub", group_, "bridge");
   if (!made) return made.error();
   hub_ = *made;
-  if (const Status added = add_dead_end(hub_, group_); !added) return added;
+  const Result<int> port = add_dead_end(hub_, group_);
+  if (!port) return port.error();
+  dead_end_ = *port;
   // Nothing else would tell a later process which tcx programs were this one's.
   const std::string programs =
       fmt::format("{} {} {}", program_.id("on_rx"), program_.id("on_tx"), program_.id("hold_received"));
@@ -327,6 +330,12 @@ void HoldQueues::attach_last(int interface) {
   } else {
     tcx.attach(program_.function("hold_received"), [](uint32_t /*other*/) { return true; });
   }
+}
+
+bool HoldQueues::are_in(const LinkNews& news) const {
+  const auto has = [&](int device) { return news.concerns(device); };
+  return has(hub_) || has(dead_end_) || std::ranges::any_of(queues_ | std::views::join, has) ||
+         std::ranges::any_of(prod_loop_, has);
 }
 
 bool HoldQueues::work() const {

@@ -36,6 +36,7 @@ class HoldQueues {
 
   // False if somebody has removed one of the devices or their filters, or set one down.
   bool work() const;
+  bool are_in(const LinkNews& news) const;  // Only then may that have changed.
 
  private:
   HoldQueues(Program program, Hooks::Owner owner, uint32_t group)
@@ -51,6 +52,7 @@ class HoldQueues {
   Hooks::Owner owner_;
   uint32_t group_;
   int hub_ = 0;
+  int dead_end_ = 0;  // The hub's port.
   std::array<std::vector<int>, 2> queues_;
   std::vector<int> prod_loop_;  // Its first device has the filter.
   bool needs_mirred_ = false;

@@ -56,7 +56,7 @@ Link parse_link(Bytes message, std::optional<int32_t> space) {
             .is_up = (head.ifi_flags & IFF_UP) != 0,
             .is_running = is_running(head),
             .address = number_in<MacAddress>(attributes, IFLA_ADDRESS).value_or(MacAddress()),
-            .is_abroad = space.has_value()};
+            .space = space};
   for (const Attribute& each : attributes_in(value_in(attributes, IFLA_PROP_LIST))) {
     std::string name(each.value.begin(), std::ranges::find(each.value, 0));
     if (name.starts_with(kMarkPrefix)) link.marks.push_back(std::move(name));
@@ -74,10 +74,11 @@ Link parse_link(Bytes message, std::optional<int32_t> space) {
   return link;
 }
 
-Result<Link> describe_link(Netlink request) {
+Result<Link> describe_link(Netlink request, std::optional<int32_t> space = {}) {
   Link link;
   const Status asked =
-      ask_for_link(std::move(request), [&](Bytes message) { link = parse_link(message, std::nullopt); });
+      ask_for_link(std::move(request), [&](Bytes message) { link = parse_link(message, space); });
+  if (!asked && space && errno == EINVAL) return Error{Code::kNotFound, "its namespace has gone"};
   if (!asked) return asked.error();
   return link;
 }
@@ -111,8 +112,8 @@ bool shows(const Link& link, const MacAddress& guest) {
   return guest == link.address || guest == link.guest || (link.guest && on_tap_device == link.address);
 }
 
-Result<Link> find_link(int index) {
-  return describe_link(Netlink(RTM_GETLINK, 0, ifinfomsg{.ifi_index = index}));
+Result<Link> find_link(int index, std::optional<int32_t> space) {
+  return describe_link(request_in(space, 0, index), space);
 }
 
 Result<Link> find_link(const std::string& name) {

@@ -31,7 +31,7 @@ struct Link {
   bool is_anonymous = false;
 
   std::vector<std::string> marks;  // The alternative names that taps have given it.
-  bool is_abroad = false;          // It is in another namespace, of which `index` is too.
+  std::optional<int32_t> space;  // The id of its namespace, if that is another. Then `index` is of that too.
 };
 
 // Whether it shows a guest that has this address.
@@ -41,7 +41,7 @@ bool shows_one_of(const Link& link, const auto& guests) {
 }
 
 // kNotFound only if Linux says that there is none. A name may be an alternative one.
-Result<Link> find_link(int index);
+Result<Link> find_link(int index, std::optional<int32_t> space = {});
 Result<Link> find_link(const std::string& name);
 inline bool is_missing(const Result<Link>& link) { return !link && link.error().code == Code::kNotFound; }
 

@@ -179,6 +179,7 @@ class Watcher {
   void resettle(const std::vector<Hooks::Hook>& off, Nanos since);
   bool is_whole(ChainId id) const;
   std::string ports_of(ChainId id) const;
+  std::optional<std::vector<Bindings::Key>> absent_in(ChainId id, std::string_view ports) const;
   void hear_audit(const Auditor::News& news, Sink& sink);
   void tell_unwatched(Sink& sink);
 

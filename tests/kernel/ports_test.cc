@@ -1,6 +1,5 @@
 #include <fcntl.h>
 #include <fmt/ranges.h>
-#include <gtest/gtest-spi.h>
 #include <linux/if_tun.h>
 #include <sys/ioctl.h>
 
@@ -79,14 +78,35 @@ class PortsTest : public WatcherTest {
     settings.Clear();
   }
 
+  std::unique_ptr<Watcher> open_watcher(bool awaits_recall, bool succeeds) const {
+    return std::move(*Watcher::open({.role = tap::Role::kExit,
+                                     .node = "e",
+                                     .ring_bytes = 1 << 20,
+                                     .succeeds = succeeds,
+                                     .adds_clsact = true,
+                                     .bindings = file,
+                                     .awaits_recall = awaits_recall}));
+  }
+
   void restart(bool awaits_recall = false) {
     watcher.reset();
-    watcher = std::move(*Watcher::open({.role = tap::Role::kExit,
-                                        .node = "e",
-                                        .ring_bytes = 1 << 20,
-                                        .adds_clsact = true,
-                                        .bindings = file,
-                                        .awaits_recall = awaits_recall}));
+    watcher = open_watcher(awaits_recall, false);
+  }
+
+  // Returns the chains whose logs would go on.
+  std::set<ChainId> reload() {
+    const std::unique_ptr<Watcher> old = std::exchange(watcher, open_watcher(false, true));
+    settings.set_ports_unconfirmed(true);
+    watcher->set_chain(settings);
+    watcher->take_over(old->give_up());
+    return watcher->inherit(old->drain_last(sink));
+  }
+
+  void show_guest_abroad(const io::Descriptor& space) {
+    unheard(Gap::kOverflow, [&] {
+      OwnNetwork::run(fmt::format("ip link add name own type veth peer name guest address {}", kGuest));
+      move("own", space);
+    });
   }
 
   void watch(const std::string& point) {
@@ -98,10 +118,10 @@ class PortsTest : public WatcherTest {
     watcher->set_chain(settings);
   }
 
-  void put_port(const std::string& mac = kGuest) {
+  void put_port(const std::string& mac = kGuest, const std::string& interface = "vm") {
     pb::Port& port = *settings.add_ports();
     port.set_set("guests");
-    port.set_interface("vm");
+    port.set_interface(interface);
     port.add_macs(mac);
     watch("ports/guests:tx");
   }
@@ -649,16 +669,62 @@ TEST_F(PortsTest, N4606_AGapLeavesAStoppedGuestAbsentBesideOthers) {
   }
 }
 
-TEST_F(PortsTest, Open_N5401_AStrangerThatShowedItsAddressAbroadExcusesNothingOnceItHasGone) {
+TEST_F(PortsTest, N5401_AStrangerThatShowedItsAddressAbroadExcusesNothingOnceItHasGone) {
+  for (const bool with_its_namespace : {false, true}) {
+    forget_all();
+    io::Descriptor other = new_namespace();
+    put_port();
+    show_guest_abroad(other);
+    ASSERT_EQ(state_of(0), pb::PortStates::BLIND);
+    if (with_its_namespace) other = io::Descriptor(-1);
+    if (!with_its_namespace) OwnNetwork::run("ip link delete dev guest");
+    drain_until([&] {
+      std::this_thread::sleep_for(std::chrono::milliseconds(5));
+      return state_of(0) == pb::PortStates::ABSENT;
+    });
+    EXPECT_EQ(state_of(0), pb::PortStates::ABSENT);
+  }
+}
+
+TEST_F(PortsTest, N5401_ButItMayBeThePortsWhileItLivesUnderAnyAddress) {
   const io::Descriptor other = new_namespace();
   put_port();
-  unheard(Gap::kOverflow, [&] {
-    OwnNetwork::run(fmt::format("ip link add name own type veth peer name guest address {}", kGuest));
-    move("own", other);
-  });
+  show_guest_abroad(other);
   ASSERT_EQ(state_of(0), pb::PortStates::BLIND);
-  OwnNetwork::run("ip link delete dev guest");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state_of(0), pb::PortStates::ABSENT), "");
+  take_address(kStranger);
+  std::this_thread::sleep_for(std::chrono::milliseconds(1100));
+  EXPECT_EQ(state_of(0), pb::PortStates::BLIND);
+}
+
+// As when the guest still runs on an interface that is no row's here.
+TEST_F(PortsTest, N5306_AReloadIsNoGapInTheNews) {
+  boot(kGuest);
+  rename("own");
+  watch("ports/guests:tx");
+  put_port();
+  ASSERT_EQ(state_of(0), pb::PortStates::ABSENT);
+  EXPECT_THAT(reload(), testing::ElementsAre(1));
+  EXPECT_EQ(state_of(0), pb::PortStates::ABSENT);
+
+  settings.clear_ports_unconfirmed();
+  put_port(kGuest, "next");  // It comes with the cluster's first answer.
+  EXPECT_EQ(state_of(1), pb::PortStates::ABSENT);
+}
+
+TEST_F(PortsTest, N5306_ButWhatThePredecessorHadFoundIsSearchedFor) {
+  for (const bool runs : {true, false}) {
+    forget_all();
+    put_port();
+    unheard(Gap::kRestart, [&] {
+      boot(kGuest);
+      rename("own");
+      if (!runs) OwnNetwork::run("ip link set dev own down");
+    });
+    ASSERT_EQ(state_of(0), runs ? pb::PortStates::BLIND : pb::PortStates::ABSENT);
+    EXPECT_EQ(reload().size(), runs ? 0 : 1);
+    OwnNetwork::run("ip link set dev own up");
+    EXPECT_EQ(state_of(0), pb::PortStates::BLIND);
+  }
 }
 
 // The proof in N4606: this is all that the last test's stranger shows.
