@@ -206,24 +206,35 @@ NetworkRig::Flight NetworkRig::make_flight(const Offer& offer) {
 NetworkRig::Flight NetworkRig::flight_of(std::vector<uint8_t> datagram) {
   const Connection connection = packet::parse(Bytes(datagram).subspan(packet::kVxlanSize)).connection;
   const auto deed = std::ranges::find(deeds_, connection, &Done::connection);
-  if (deed != deeds_.end()) return {std::move(datagram), connection, &*deed, deed->back};
+  if (deed != deeds_.end())
+    return {std::move(datagram), connection, deed->is_over ? nullptr : &*deed, deed->back};
   const bool back =
       stages_[0].ways != Stage::kOne && scramble(connection.src_port, connection.dest_port) % 2 == 0;
   return {std::move(datagram), connection, nullptr, back};
 }
 
-void NetworkRig::tamper(Deed deed) {
+Offer NetworkRig::offer_of_deed(size_t number, bool back) {
   Offer offer{.src = 0xc6130001,
               .dest = 0xc6130002,
-              .src_port = static_cast<uint16_t>(deeds_.size() + 1),
+              .src_port = static_cast<uint16_t>(number),
               .dest_port = 53,
               .size = 90};
-  if (deed.back) std::swap(offer.src_port, offer.dest_port);
+  if (back) std::swap(offer.src_port, offer.dest_port);
+  return offer;
+}
+
+void NetworkRig::tamper(Deed deed) {
+  const Offer offer = offer_of_deed(deeds_.size() + 1, deed.back);
   deeds_.push_back({deed, offer.connection(), world_.now()});
   Flight flight = make_flight(offer);
   if (deed.kind != Kind::kInject) return send(flight);
   deed.inside ? leave_function(deed.stage, flight.deed->to = choose(deed.stage, flight), flight)
               : cross_link(deed.stage, 0, std::move(flight));
+}
+
+void NetworkRig::follow_last_deed() {
+  deeds_.back().is_over = true;
+  send(make_flight(offer_of_deed(deeds_.size(), deeds_.back().back)));
 }
 
 void NetworkRig::answer_from(int stage) {
@@ -295,7 +306,7 @@ void NetworkRig::cross_link(int stage, int from, Flight flight) {
   const Nanos delay = link.arrival(world_.now()) - world_.now();
   if (is_copying_ && stage == last_stage() && flight.deed == nullptr) {
     ++copies_;
-    world_.after(delay, [=, this] { arrive(stage, 1 - to, flight); });
+    world_.after(delay + copy_lags_, [=, this] { arrive(stage, 1 - to, flight); });
   }
   world_.after(delay,
                [=, this, flight = std::move(flight)]() mutable { arrive(stage, to, std::move(flight)); });

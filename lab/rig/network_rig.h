@@ -45,6 +45,7 @@ class NetworkRig {
     int from = 0;  // The instances at the ends of its link.
     int to = 0;
     bool found = false;
+    bool is_over = false;  // Its connection's later packets are left alone.
   };
 
   struct Report {
@@ -60,6 +61,7 @@ class NetworkRig {
 
   void run_traffic(Nanos time);
   void tamper(Deed deed);
+  void follow_last_deed();  // With an honest packet of its connection, once that deed is done.
   // Each link of the way back takes so much longer. Call it before any traffic.
   void slow_way_back(Nanos delay) { back_delay_ = delay; }
   // The function sends a UDP packet of its own on the way back.
@@ -68,7 +70,10 @@ class NetworkRig {
   void reject_at(int stage);
 
   // As while a guest migrates, the last link delivers each packet to the exit's instances a and b.
-  void copy_to_both_exits(bool does) { is_copying_ = does; }
+  void copy_to_both_exits(bool does, Nanos copy_lags = 0) {
+    is_copying_ = does;
+    copy_lags_ = copy_lags;
+  }
 
   // The stage's packets go to these instances from now on.
   void steer(int stage, std::vector<int> instances) { stages_[stage].steered = std::move(instances); }
@@ -120,6 +125,7 @@ class NetworkRig {
   int choose(int stage, const Flight& flight) const;
   void set_instances(int stage, const std::vector<int>& instances);
   void publish(Nanos verifier_lag);
+  static Offer offer_of_deed(size_t number, bool back);
   Flight make_flight(const Offer& offer);
   void send(const Flight& flight);
   void leave_tagger(int instance, Bytes datagram);
@@ -145,6 +151,7 @@ class NetworkRig {
   std::deque<Done> deeds_;
   Nanos wall_offset_ = 0;  // From the world's time.
   Nanos back_delay_ = 0;
+  Nanos copy_lags_ = 0;
   Nanos mix_start_ = 0;
   uint32_t serial_ = 0;
   uint64_t sent_ = 0;

@@ -10,10 +10,11 @@ ExitCopies::ExitCopies(const pb::Chain& chain) : has_way_back_(has_way_back(chai
   is_switched_ = {is_last_link_switched(chain, false), is_last_link_switched(chain, true)};
 }
 
-void ExitCopies::add(uint8_t instance, const Sighting& packet, const std::optional<tap::KeyedName>& former,
-                     Bounds bounds) {
+std::optional<std::pair<Digest, Nanos>> ExitCopies::add(uint8_t instance, const Sighting& packet,
+                                                        const std::optional<tap::KeyedName>& former,
+                                                        Bounds bounds) {
   const bool is_back = has_way_back_ && (packet.envelope >> tap::Steering::kMarksAt & kBackMark) != 0;
-  if (!is_switched_[is_back ? 1 : 0]) return;
+  if (!is_switched_[is_back ? 1 : 0]) return std::nullopt;
   const Logged own{instance, bounds.lo, bounds.hi};
   const std::array both{tap::mac_term(packet), former ? tap::mac_term(*former) : 0};
   const std::span names = std::span(both).first(former ? 2 : 1);
@@ -22,13 +23,15 @@ void ExitCopies::add(uint8_t instance, const Sighting& packet, const std::option
     if (twin == nullptr || twin->instance == instance || twin->hi + kWindow < own.lo ||
         own.hi + kWindow < twin->lo)
       continue;
-    copies_.emplace(std::min(twin->lo, own.lo), Copy{former ? former->digest : packet.digest, {*twin, own}});
+    const std::pair copy(former ? former->digest : packet.digest, std::max(twin->hi, own.hi));
+    copies_.emplace(std::min(twin->lo, own.lo), Copy{copy.first, {*twin, own}});
     for (const uint64_t each : names) logged_.erase(each);
     while (copies_.size() > kMostCopies || copies_.begin()->first < copies_.rbegin()->first - kMemory)
       copies_.erase(copies_.begin());
-    return;
+    return copy;
   }
   for (const uint64_t name : names) logged_.put(name, own, own.lo);
+  return std::nullopt;
 }
 
 void ExitCopies::rename(const std::function<Digest(Digest)>& renamed) {

@@ -22,9 +22,10 @@ class ExitCopies {
 
   bool is_wanted() const { return is_switched_[0] || is_switched_[1]; }
 
-  // `former` is its name in the core, if that is still under an earlier key than its tap.
-  void add(uint8_t instance, const Sighting& packet, const std::optional<tap::KeyedName>& former,
-           Bounds bounds);
+  // `former` is its name in the core, if that is still under an earlier key than its tap. If it is a copy,
+  // this returns its digest there, and the later twin's `hi`.
+  std::optional<std::pair<Digest, Nanos>> add(uint8_t instance, const Sighting& packet,
+                                              const std::optional<tap::KeyedName>& former, Bounds bounds);
   void rename(const std::function<Digest(Digest)>& renamed);  // Along with the core.
 
   // Whether such copies explain all of an injection at the exit. Each explains one packet.

@@ -66,6 +66,22 @@ TEST_P(Migration, N5750_CopiesAreLabelledThoughOneExitHasYetToHearOfANewKey) {
   expect_only_the_copies_labelled();
 }
 
+// Some copies reach the core a tick after their packets.
+TEST_P(Migration, N6350_ACopyIsNotTakenForADroppedPacketsAlteredForm) {
+  rig.copy_to_both_exits(true, 20 * kMillisecond);
+  for (int step = 0; step < 20; ++step) {
+    rig.tamper({Kind::kDrop, kExit});
+    rig.run_traffic(53 * kMillisecond);
+    rig.follow_last_deed();
+  }
+  rig.copy_to_both_exits(false);
+  rig.run_traffic(4 * kSecond);
+  const NetworkRig::Report report = rig.finish();
+  EXPECT_THAT(report.findings, testing::Not(testing::Contains(testing::StartsWith("modify"))));
+  EXPECT_THAT(report.wrongs, IsEmpty());
+  EXPECT_EQ(report.unlabelled_copies, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Milliseconds, Migration, testing::Values(100, 300, 500, 700, 900));
 
 }  // namespace
