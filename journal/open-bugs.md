@@ -8,15 +8,12 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 
 ## Tampering reads clean, or gets no finding
 
-- [N5100](bugs/N5100-count-forgets-what-a-function-blocked.md): For 33 s after a chain was counted, an injection inside a function that may drop can get no finding.
-- [N5250](bugs/N5250-junk-blinds-taps-before-its-link.md): Junk that overloads one tap can make the taps before its link shed the chain too, so drops there get no finding.
 - [N5700](bugs/N5700-count-just-after-new-key.md): A count that begins within 3.5 s of a new key misses the injections of that time.
 - [N5701](bugs/N5701-count-misses-two-harms.md): While a chain is only counted, two kinds of harm by a function get no finding.
 
 ## Other wrong answers
 
 - [N5600](bugs/N5600-wrong-verdicts-once-in-singles.md): One run of a busy server with single packets, on an overloaded machine, had five wrong verdicts.
-- [N5702](bugs/N5702-nat-accused-of-what-witness-missed.md): An honest function that translates and may drop is accused of packets that it lets go late, if its kernel witness has had trouble.
 
 ## Crashes and hangs
 
@@ -64,8 +61,6 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 - [N5202](bugs/N5202-two-seeds-read-unknown.md): Two simulated seeds read a few blocks as of unknown contents, for no cause that the checker knows.
 - [N5303](bugs/N5303-a-missed-frame-doubts-the-whole-side.md): A frame that a new port passes before its program is attached puts all of the chain's blocks of that time in doubt.
 - [N5304](bugs/N5304-taps-stall-at-a-port-change.md): On a heavily loaded machine, the taps of a server whose ports change sometimes fall silent for seconds.
-- [N5306](bugs/N5306-reloaded-tap-doubts-a-reused-name.md): Just after a reload, a tap may doubt an interface whose name another port has had.
-- [N5401](bugs/N5401-stranger-abroad-blinds-a-port.md): An interface in another namespace that showed a stopped guest's address keeps that guest's port blind after it has gone.
 - [N5451](bugs/N5451-drop-gains-or-modify-after-a-kill.md): After a kill on an overloaded machine, a `drop` may gain `or modify`, so `bench failover` exits 1.
 - [U7](bugs/U7-move-trimmed-checkpoint-excuses-injections.md): A function that may hold very many packets can inject with only a doubt for 30 s, after a move or a new key.
 - [U11](bugs/U11-capture-files-fewer-deeds-among.md): In capture files, fewer deeds among a NAT's lookalikes are found than at 207f277: 109, from 138.

@@ -1,6 +1,6 @@
 # N5100: For 33 s after a chain was counted, an injection inside a function that may drop is only doubted if its witness has just begun, or has no room for the names.
 
-Status: open
+Status: limit
 Class: CLEAN
 
 **Found by.** A developer (a model), in mending [N4150](N4150-count-misses-some-drops.md), of which it is the last row. Its title was then true of every such injection.
@@ -26,5 +26,7 @@ Class: CLEAN
    Take any packet P that passed in the 33 s after the start. An honest function may have let out an unseen copy of P, and still hold P. So an exit with no entry is honest if it equals any packet of those 33 s, and else it is forged.
    Who never accuses the first, and tells a share 1 - e of the second, answers membership in that set with no false negative. That takes log2(1/e) bits for each packet, which no fixed memory has at every rate.
    The verifier has no more room: it is counted since it is out of time or memory, and a checkpoint is capped. So at some rate any system must excuse. Our cap is 2 MB for a chain, and only the rate is our choice.
+
+**Checked** by a reviewer (a model) that wrote none of it. Both proofs hold. The second shows only that some rate must be excused: 23,000 packets/s is a choice, and more memory would raise it. Each case needs a witness's own trouble and a count together.
 
 **Test.** `CoarseFunctions.N5100_*`, `LateFirewall.*`, `OldPackets.N5100_*`, `OldNames.*`. `OldNames.N5100_NoneIsListedSoonAfterAStartOrALapse` and `OldNames.N5100_ABusyFunctionsWitnessBecomesSureAgain` have both sides of the two limits.
