@@ -79,6 +79,7 @@ endif()
 
 add_dependencies(captures_tests chainwitness)
 add_dependencies(live_tests chainwitness-lab)
+add_dependencies(setup_tests chainwitness-next)
 
 add_test(NAME AlertRules COMMAND promtool test rules ${CMAKE_CURRENT_SOURCE_DIR}/alerts_test.yml)
 

@@ -154,7 +154,7 @@ Status Site::move_verifier() const {
 
 Status Site::reload_taps() const {
   node::Supervisor& server = *servers_.at(kGuestServers[0]);
-  server.reload();
+  if (Status reloaded = server.reload(); !reloaded) return reloaded;
   return server.wait_ready(kPatience);
 }
 

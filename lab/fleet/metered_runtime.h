@@ -9,8 +9,12 @@ namespace cw::fleet {
 // Adds up the CPU time that one simulated process spends in its callbacks, and the calls that it serves.
 class MeteredRuntime final : public Runtime {
  public:
-  explicit MeteredRuntime(Runtime& inner) : inner_(inner) {}
+  explicit MeteredRuntime(Runtime& inner) : inner_(inner) { editions_ = inner.editions(); }
 
+  void enter_own_edition() override {
+    Runtime::enter_own_edition();
+    inner_.enter_own_edition();
+  }
   Nanos now() const override { return inner_.now(); }
   Nanos wall() const override { return inner_.wall(); }
   uint64_t machine() const override { return inner_.machine(); }

@@ -78,6 +78,9 @@ Status Process::check_callee(const Process& callee, Method method) const {
 void Process::receive(const Process& caller, Method method, std::string request, const Reply& reply) {
   if (!powered_) return;
   if (!up_) return reply(fail(Code::kUnavailable, "{} refused the connection", address_));
+  // As in a TLS handshake.
+  if (caller.editions_.own < editions_.cluster || editions_.own < caller.editions_.cluster)
+    return reply(fail(Code::kUnavailable, "{} has no edition in common with its caller", address_));
   run(life_, [this, &caller, method, request = std::move(request), reply]() mutable {
     const auto handler = handlers_.find(method);
     if (handler == handlers_.end()) {
@@ -113,6 +116,7 @@ void Process::offload(Task work, Task done) {
 void Process::start() {
   if (up_) return;
   up_ = powered_ = true;
+  editions_ = installed_;
   if (boot_) program_ = boot_(*this);
 }
 

@@ -38,6 +38,12 @@ class Process final : public GatedRuntime {
   void review_peers() override {}
   void certify(pb::Identity identity) { identity_ = std::move(identity); }
 
+  // It runs from the next start, or at once in a process that the test itself plays.
+  void install(Editions program) {
+    installed_ = program;
+    if (!boot_) editions_ = program;
+  }
+
   Nanos steady_wall() const { return now() + wall_offset_; }  // As if it had never stepped.
   const std::string& address() const { return address_; }
   Disk& disk() { return disk_; }
@@ -93,6 +99,7 @@ class Process final : public GatedRuntime {
   std::map<Method, Handler> handlers_;
   pb::Identity identity_;
   Gate* gate_ = nullptr;
+  Editions installed_;
 
   // The monotonic clock read `clock_base_` at the world's time `world_base_`.
   Nanos clock_base_;

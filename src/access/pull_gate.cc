@@ -1,6 +1,7 @@
 #include "access/pull_gate.h"
 
 #include "access/identity.h"
+#include "base/rehearsal.h"
 #include "tap/pull_service.h"
 
 namespace cw::node {
@@ -25,13 +26,17 @@ PullGate::PullGate(GatedRuntime& runtime, const control::Directory& directory,
 
 void PullGate::inspect(const pb::Identity& caller, const std::string& request, Runtime::Reply reply,
                        const Runtime::Handler& handler) {
-  Result<tap::Pull> pull = tap::decode_pull(request);
+  // The verifier may hear of a new edition first, so the answer takes the form of the pull.
+  const Edition edition = rehearsal::edition_of(request, runtime_.editions());
+  Result<tap::Pull> pull = tap::decode_pull(rehearsal::from_edition(edition, request));
   const Result<Session*> session = pull ? session_for(caller, *pull) : pull.error();
   if (!session) return reply(session.error());
 
   // After any failure, the tap's cursors may differ from this record of them.
-  const auto finish = [this, id = pull->session, reply = std::move(reply)](Result<std::string> answer) {
+  const auto finish = [this, edition, id = pull->session,
+                       reply = std::move(reply)](Result<std::string> answer) {
     if (!answer) sessions_.erase(id);
+    if (answer) answer = rehearsal::in_edition(edition, std::move(*answer));
     reply(std::move(answer));
   };
   // A verifier subscribes anew when a chain's settings change. A new owner may have later ones from the

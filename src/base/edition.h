@@ -7,7 +7,7 @@
 
 // An edition is one set of all the formats that nodes send and store, and of the rules by which they apply
 // commands and name packets. Every node writes the cluster's edition, whatever its program, and the operator
-// raises that once all can speak the next. docs/internals/editions.md says how to add one.
+// raises that once all can speak the next. README.md in this folder says how to add one.
 namespace cw {
 
 using Edition = uint32_t;

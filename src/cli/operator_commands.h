@@ -13,6 +13,7 @@ void add_sign_in_commands(CLI::App& app);
 void add_cluster_commands(CLI::App& app);  // node and retention.
 void add_invite(CLI::App& server);
 void add_join(CLI::App& app);
+void add_upgrade_commands(CLI::App& app);
 void add_status(CLI::App& app);
 void add_recovery_commands(CLI::App& app);  // backup, restore and write-off.
 
@@ -23,6 +24,7 @@ inline void add_operator_commands(CLI::App& app) {
   add_tenant_commands(app);
   add_cluster_commands(app);
   add_join(app);
+  add_upgrade_commands(app);
   add_recovery_commands(app);
 }
 

@@ -1,5 +1,6 @@
 #include <fmt/ranges.h>
 
+#include "base/edition.h"
 #include "base/text.h"
 #include "cli/operator_client.h"
 #include "cli/operator_commands.h"
@@ -54,7 +55,7 @@ std::string work_of(const pb::NodeStatus& node) {
 }
 
 std::string node_table(const pb::ClusterStatus& status, bool all) {
-  Rows rows{{"NODE", "ROLE", "HOST", "VERSION", "STATE", "WORK"}};
+  Rows rows{{"NODE", "ROLE", "HOST", "VERSION", "EDITION", "STATE", "WORK"}};
   size_t left_out = 0;
   for (const pb::NodeStatus& node : status.nodes()) {
     const pb::NodeSpec& spec = node.record().spec();
@@ -64,7 +65,8 @@ std::string node_table(const pb::ClusterStatus& status, bool all) {
     }
     rows.push_back({spec.name(), std::string(control::role_name(spec.role())),
                     spec.zone().empty() ? spec.host() : spec.zone() + "/" + spec.host(),
-                    node.version().empty() ? "?" : node.version(), state_of(node), work_of(node)});
+                    node.version().empty() ? "?" : node.version(), std::to_string(node.edition()),
+                    state_of(node), work_of(node)});
   }
   if (left_out == 0) return format_table(rows);
   return (rows.size() > 1 ? format_table(rows) : "") +
@@ -87,6 +89,20 @@ std::string group_table(const pb::ClusterStatus& status) {
   return format_table(rows);
 }
 
+std::string edition_line(const pb::ClusterStatus& status) {
+  std::map<Edition, size_t> speakers;
+  for (const pb::NodeStatus& node : status.nodes()) ++speakers[node.edition()];
+  std::string text = fmt::format("edition {}", status.edition());
+  if (!speakers.empty() && speakers.rbegin()->first > status.edition()) {
+    text +=
+        fmt::format("; {} of {} nodes can speak {}{}", speakers.rbegin()->second, status.nodes_size(),
+                    speakers.rbegin()->first, speakers.size() == 1 ? ", so `upgrade finish` can be run" : "");
+  }
+  if (status.outdated_chains() > 0)
+    text += fmt::format("; {} yet to take it", counted(status.outdated_chains(), "chain"));
+  return text + "\n";
+}
+
 std::string summary(const pb::ClusterStatus& status) {
   std::string text =
       fmt::format("{} of {} nodes up, {}, {}; controller on {}; verdicts kept: {}\n",
@@ -102,6 +118,7 @@ std::string summary(const pb::ClusterStatus& status) {
   for (const auto& [version, nodes] : versions)
     counts.push_back(fmt::format("{} on {}", version, counted(nodes, "node")));
   text += fmt::format("version {}\n", fmt::join(counts, ", "));
+  text += edition_line(status);
   if (status.restored_at() != 0)
     text += fmt::format("last restored at {}\n", format_time(status.restored_at()));
   const std::string& health = status.health();

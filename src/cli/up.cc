@@ -187,7 +187,8 @@ Result<int> up(ClusterFlags flags, const node::Supervisor::Options& options) {
   if (!supervisor) return supervisor.error();
 
   const auto stops = [&](int signal) {
-    if (signal == SIGUSR2) (*supervisor)->reload();
+    if (const Status reloaded = signal == SIGUSR2 ? (*supervisor)->reload() : Status(); !reloaded)
+      spdlog::error("the reload is refused, and the nodes go on as they were: {}", reloaded.error().message);
     return signal == SIGINT || signal == SIGTERM;
   };
 

@@ -6,6 +6,7 @@
 
 #include "base/version.h"
 #include "control/change_times.h"
+#include "control/editions.h"
 #include "control/heartbeat_relay.h"
 #include "control/kept_bindings.h"
 #include "control/path.h"
@@ -29,7 +30,8 @@ void Agent::start(const std::string& cache, uint64_t incarnation) {
   changeover_ = {self_.name(), incarnation};
   if (!cache.empty()) {
     auto saved = parse_message<pb::SyncUpdate>(cache);
-    if (saved && saved->format() == kFormat) {
+    if (saved && saved->format() == kFormat &&
+        (saved->edition() == 0 || check_update(*saved, runtime_.editions(), self_.role()))) {
       for (pb::ChainRecord& record : *saved->mutable_chains()) {
         record.mutable_chain()->set_remembered(true);
         record.mutable_chain()->set_ports_unconfirmed(has_sets(record.chain()));
@@ -38,6 +40,7 @@ void Agent::start(const std::string& cache, uint64_t incarnation) {
       // again.
       if (!saved->has_mark()) saved->clear_revision();
       changeover_.load(*saved);
+      learn_edition(*saved);
       mark_ = saved->mark();
       cluster_ = saved->cluster();
       learn_trust(*saved);
@@ -55,6 +58,7 @@ pb::SyncRequest Agent::request() {
   *request.mutable_node() = self_;
   request.set_revision(directory_.revision());
   request.set_first(!answered_);
+  request.set_edition(edition_to_state(runtime_.editions().own));
   if (synced_at_ == kLongAgo) {
     request.set_life(life_);
     request.set_at_once(is_tap(self_.role()) && !directory_.chains().empty());
@@ -84,6 +88,7 @@ void Agent::add_bindings(pb::SyncRequest& request) {
 }
 
 void Agent::on_update(pb::SyncUpdate update, Nanos asked_at) {
+  const bool edition_changed = learn_edition(update);
   place_change_times(update, asked_at, runtime_.now());
   if (is_tap(self_.role())) changeover_.sift(update, directory_);
   if (update.mark().revision() > mark_.revision()) mark_ = update.mark();
@@ -101,7 +106,9 @@ void Agent::on_update(pb::SyncUpdate update, Nanos asked_at) {
   learn(update);
   // Only a tap's cache holds chains, so only their news is worth a write.
   const bool chains_changed = is_tap(self_.role()) && update.has_keep();
-  if (hooks_.save && (is_named || chains_changed || trust_changed || !update.groups().empty())) save(before);
+  if (hooks_.save &&
+      (is_named || edition_changed || chains_changed || trust_changed || !update.groups().empty()))
+    save(before);
 }
 
 // No version shows a verifier that a tap with an old disk lacks some ports, so the tap must say so itself.
@@ -154,6 +161,14 @@ void Agent::learn(const pb::SyncUpdate& update) {
   if (changed && hooks_.on_update) hooks_.on_update();
 }
 
+// A replica that lags may still name the edition before.
+bool Agent::learn_edition(const pb::SyncUpdate& update) {
+  if (stated_edition(update.edition()) <= runtime_.editions().cluster) return false;
+  spdlog::info("{} writes edition {}", self_.name(), update.edition());
+  runtime_.enter_own_edition();
+  return true;
+}
+
 bool Agent::learn_trust(const pb::SyncUpdate& update) {
   const bool changed = directory_.trust().learn(update);
   if (changed && hooks_.on_trust) hooks_.on_trust();
@@ -182,6 +197,7 @@ std::string Agent::cache() const {
   const auto control = directory_.groups().find(kControlGroup);
   if (control != directory_.groups().end()) *saved.add_groups() = control->second;
   saved.set_cluster(cluster_);
+  saved.set_edition(runtime_.editions().cluster);
   saved.set_servers(directory_.servers());
   directory_.trust().tell(0, saved);
   *saved.mutable_mark() = mark_;

@@ -60,6 +60,7 @@ class Agent {
   // The RPC address that last answered: group 0's leader, if syncs_with_leader().
   const std::string& replica() const { return uplink_.replica(); }
   bool is_refused() const { return uplink_.is_refused(); }
+  const std::string& trouble() const { return uplink_.trouble(); }
 
   // Another node speaks of a change that this one has not heard of.
   void expect_news() { uplink_.expect_news(); }
@@ -72,6 +73,7 @@ class Agent {
   void add_bindings(pb::SyncRequest& request);
   void on_update(pb::SyncUpdate update, Nanos asked_at);
   void learn(const pb::SyncUpdate& update);
+  bool learn_edition(const pb::SyncUpdate& update);
   bool learn_trust(const pb::SyncUpdate& update);
   void confirm_ports(pb::SyncUpdate& update) const;
   bool is_news(const pb::ChainRecord& record) const;

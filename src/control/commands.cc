@@ -3,10 +3,12 @@
 #include <algorithm>
 
 #include "base/key.h"
+#include "base/rehearsal.h"
 #include "base/text.h"
 #include "control/audit.h"
 #include "control/earlier.h"
 #include "control/edit.h"
+#include "control/editions.h"
 #include "control/joining.h"
 #include "control/kept_bindings.h"
 #include "control/keys.h"
@@ -238,12 +240,14 @@ Status decide(Edit edit, const Command::Decisions& decisions) {
   for (const pb::Group& group : decisions.groups()) change_group(state, group);
   for (const Command::Move& chain : decisions.gone_back()) restart_list(edit, chain);
   for (const std::string& server : decisions.cut_off()) rotate_owed_keys(edit, server);
+  for (const ChainId id : decisions.outdated()) bring_up_to_date(edit, id);
   return {};
 }
 
 Status note_starts(ClusterState& state, const Command::Starts& starts) {
   for (const Command::Starts::Start& start : starts.taps()) {
     if (start.life() != 0) state.note_start(start.node(), start.life());
+    if (start.edition() != 0) note_edition(state, start.node(), start.edition());
     if (start.has_bindings()) keep_bindings(state, start.node(), start.bindings());
     if (!start.has_leftovers() || state.node(start.node()) == nullptr) continue;
     pb::NodeRecord node = *state.node(start.node());
@@ -336,12 +340,13 @@ Status dispatch(Edit edit) {
       return change_sign_in(edit, command.sign_in());
     case Command::kPort:
       return change_port(edit, command.port());
+    case Command::kFinishUpgrade:
+      return finish_upgrade(edit);
     case Command::kPushed:
       return note_pushed(edit.state, command.pushed());
     case Command::kAcknowledge:
       return {};
     case Command::kRestatement:  // The Machine applies it.
-    case Command::kFinishUpgrade:
     case Command::ACTION_NOT_SET:
       break;
   }
@@ -356,9 +361,15 @@ Result<pb::TenantRecord> find_tenant(const ClusterState& state, const std::strin
   return *tenant;
 }
 
-void stamp(pb::ControlCommand& command, Nanos wall, const std::function<uint64_t()>& random) {
+void stamp_edition(pb::ControlCommand& command, Edition edition) {
+  command.set_edition(edition);
+  if (edition == rehearsal::kNext) command.set_rehearsal(" rehearsed");
+}
+
+void stamp(pb::ControlCommand& command, Nanos wall, const std::function<uint64_t()>& random,
+           Edition edition) {
   command.set_format(kFormat);
-  command.set_edition(kEdition);
+  stamp_edition(command, edition);
   command.set_id(random());
   command.set_time(wall);
   std::string entropy;

@@ -5,6 +5,7 @@
 
 #include "control/commands.h"
 #include "control/earlier.h"
+#include "control/editions.h"
 #include "control/expulsion_plan.h"
 #include "control/machine.h"
 #include "control/placement.h"
@@ -102,6 +103,8 @@ Controller::Decisions Controller::decide(const ClusterState& state, Nanos now) {
   if (now >= next_replica_plan_) {
     next_replica_plan_ = now + kReplicaPeriod;
     plan_caught_up(state, roster_, decisions);
+    if (chains_at_ != edition_of(state)) plan_outdated(state, runtime_.wall(), decisions);
+    if (chains_at_ != edition_of(state) && count_outdated(state) == 0) chains_at_ = edition_of(state);
     free_erased_chains(state, roster_, now, decisions);
     for (pb::Group& group : plan_replicas(state, roster_, now)) *decisions.add_groups() = std::move(group);
   }
@@ -162,7 +165,7 @@ void Controller::retire_closed_chains(const ClusterState& state, Nanos now, Deci
 }
 
 void Controller::propose(pb::ControlCommand command) {
-  stamp(command, runtime_.wall(), [this] { return runtime_.random(); });
+  stamp(command, runtime_.wall(), [this] { return runtime_.random(); }, edition_of(*state_on(host_)));
   proposing_ = true;
   // If it fails, the next tick decides afresh.
   host_.propose(kControlGroup, command.SerializeAsString(),

@@ -34,6 +34,7 @@ class Controller {
   std::map<ChainId, Nanos> emptying_since_;
   Nanos led_at_ = kLongAgo;  // The last tick as leader.
   Nanos next_replica_plan_ = 0;
+  Edition chains_at_ = kFirstRollingEdition;  // No chain is known to have an earlier one.
   bool proposing_ = false;
 };
 

@@ -48,10 +48,12 @@ void keep_earlier(const pb::ChainRecord& old, pb::ChainRecord& record, Nanos tim
     record.mutable_earlier()->DeleteSubrange(0, 1);
   *record.add_earlier() = before;
   chain.set_former_key(before.former_key());
+  chain.set_former_edition(before.former_edition());
   bool former_rewrites = rewrites_fields(before) != before.former_naming_differs();
   if (before.key() != chain.key()) {
     if (before.former_key().empty() || time >= old.key_changed_at() + kFormerKeyStays) {
       chain.set_former_key(before.key());
+      chain.set_former_edition(before.edition());
       former_rewrites = rewrites_fields(before);
     }
     record.set_key_changed_at(time);
@@ -63,6 +65,7 @@ void forget_earlier(pb::ChainRecord& record) {
   record.clear_earlier();
   record.clear_key_changed_at();
   record.mutable_chain()->clear_former_key();
+  record.mutable_chain()->clear_former_edition();
   record.mutable_chain()->clear_former_naming_differs();
 }
 

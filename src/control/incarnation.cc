@@ -3,6 +3,7 @@
 #include "base/restore_stamp.h"
 #include "base/text.h"
 #include "control/audit.h"
+#include "control/commands.h"
 #include "control/edit.h"
 #include "control/limits.h"
 #include "control/protocol.h"
@@ -115,7 +116,13 @@ Result<pb::Restore> plan_restore(const ClusterState& backup, const Past& past, N
 Status reincarnate(ClusterState& state, const pb::Restore& restore, const pb::ControlCommand& founding) {
   const pb::ClusterSeed& seed = founding.seed();
   pb::ControlResult unused;
-  const Edit edit{state, founding, unused};
+  const Edition edition = std::max(state.settings().edition(), kFirstRollingEdition);
+  if (Status spoken = program_editions().check(edition, "the backup"); !spoken) return spoken;
+  // The cluster keeps the backup's edition, so one from before an upgrade can go back to the earlier release.
+  pb::ControlCommand of_backup = founding;
+  of_backup.clear_rehearsal();
+  stamp_edition(of_backup, edition);
+  const Edit edit{state, of_backup, unused};
   if (awaits_upgrade(state)) migrate(edit);
   state.leap_to(restore.stamp());
 
@@ -154,7 +161,7 @@ Status reincarnate(ClusterState& state, const pb::Restore& restore, const pb::Co
   const pb::ClusterSettings& old = state.settings();
   pb::ClusterSettings settings;
   settings.set_operator_token_hash(seed.operator_token_hash());
-  settings.set_edition(kEdition);
+  settings.set_edition(edition);
   settings.set_replicas(seed.replicas());
   settings.set_retention(old.retention());
   settings.set_retention_held(old.retention() != 0);

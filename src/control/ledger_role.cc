@@ -2,6 +2,8 @@
 
 #include "control/audit.h"
 #include "control/change_archive.h"
+#include "control/commands.h"
+#include "control/editions.h"
 #include "control/expulsion_plan.h"
 #include "control/machine.h"
 #include "control/protocol.h"
@@ -58,10 +60,10 @@ raft::HostOptions LedgerRole::host_options(const Options& options) {
                              if (sync_server_) sync_server_->on_applied(touched);
                            },
                        .unreadable = options.stopped};
-  auto make_machine = [hooks = std::move(hooks), others = options.make_machine](
+  auto make_machine = [this, hooks = std::move(hooks), others = options.make_machine](
                           raft::GroupId group,
                           const raft::View& saved) -> std::unique_ptr<raft::StateMachine> {
-    if (group == kControlGroup) return std::make_unique<Machine>(saved, hooks);
+    if (group == kControlGroup) return std::make_unique<Machine>(saved, hooks, runtime_.editions());
     return others(group, saved);
   };
   return {.address = options.self.rpc_address(),
@@ -119,7 +121,11 @@ void LedgerRole::take_command(std::string command, Nanos came_at, Runtime::Reply
   auto parsed = parse_message<pb::ControlCommand>(command);
   const ClusterState* state = state_on(host_);
   if (state == nullptr) return reply(no_state());
-  if (parsed && (parsed->has_expel_server() || parsed->has_expel_node())) {
+  if (!parsed) return reply(parsed.error());
+  // Replicas of the earlier release would skip what they do not know, so that must not reach the log.
+  if (Status known = check_fields(*parsed, edition_of(*state)); !known) return reply(known.error());
+  stamp_edition(*parsed, edition_of(*state));
+  if (parsed->has_expel_server() || parsed->has_expel_node()) {
     const NodeNames down = not_serving(*state, roster_, runtime_.now());
     const auto may_have_died = [&](const std::string& node) {
       return !down.contains(node) && roster_.find(node)->heard_at < came_at;
@@ -130,10 +136,9 @@ void LedgerRole::take_command(std::string command, Nanos came_at, Runtime::Reply
     if (const std::string& tap = parsed->expel_node();
         !state->work(tap).left.empty() && roster_.silence(tap, runtime_.now()) > kTapSyncHold + kSecond)
       parsed->add_down(tap);
-    command = parsed->SerializeAsString();
   }
-  if (parsed && parsed->has_author())
-    return turns_.propose(parsed->turn(), std::move(command), std::move(reply));
+  command = parsed->SerializeAsString();
+  if (parsed->has_author()) return turns_.propose(parsed->turn(), std::move(command), std::move(reply));
   host_.propose(kControlGroup, std::move(command), std::move(reply));
 }
 

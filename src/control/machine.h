@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/edition.h"
 #include "control/cluster_state.h"
 #include "raft/host.h"
 
@@ -16,9 +17,10 @@ class Machine final : public raft::StateMachine {
     std::function<void(const Error&)> unreadable;  // The process should exit.
   };
 
-  Machine(const raft::View& saved, Hooks hooks);
+  Machine(const raft::View& saved, Hooks hooks, const Editions& editions = program_editions());
 
   Result<std::string> apply(std::string_view command, raft::Batch& changes) override;
+  Status failure() const override { return failure_; }
   void applied() override;
   void reload() override;
 
@@ -27,10 +29,13 @@ class Machine final : public raft::StateMachine {
 
  private:
   void load();
+  bool must_speak(Edition edition, std::string_view what);
 
   const raft::View& saved_;
   const Hooks hooks_;
+  const Editions editions_;
   ClusterState state_;
+  Status failure_;
 };
 
 // Null unless the host has a replica of group 0. Keep neither past the callback.

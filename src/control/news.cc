@@ -151,6 +151,7 @@ pb::SyncUpdate news_for(const ClusterState& state, const pb::NodeSpec& node, uin
   update.set_format(kFormat);
   update.set_revision(state.revision());
   update.set_servers(state.servers());
+  update.set_edition(edition_to_state(state.settings().edition()));
   add_own_record(state, node, update);
   if (node.role() == pb::NodeSpec::LEDGER) {
     for (const std::string& name : state.draining()) {
@@ -163,6 +164,7 @@ pb::SyncUpdate news_for(const ClusterState& state, const pb::NodeSpec& node, uin
     update.set_revision(since);
   if (since >= update.revision()) return update;
 
+  update.set_edition_is_new(state.settings().edition_raised_at() > since);
   state.trust().tell(since, update);
   if (syncs_with_leader(node.role())) {
     add_page(state, state.chains_by_revision(), since, node, update);
@@ -184,7 +186,8 @@ pb::SyncUpdate news_for(const ClusterState& state, const pb::NodeSpec& node, uin
 
 bool is_empty(const pb::SyncUpdate& update) {
   return update.chains().empty() && !update.has_keep() && update.groups().empty() &&
-         update.tenants().empty() && !update.has_settings() && update.expulsions().empty();
+         update.tenants().empty() && !update.has_settings() && update.expulsions().empty() &&
+         !update.edition_is_new();
 }
 
 }  // namespace cw::control

@@ -24,11 +24,12 @@ void Registrar::register_node(const pb::SyncRequest& request, SyncAnswer answer)
   });
 }
 
-void Registrar::note_start(const pb::SyncRequest& request, SyncAnswer answer) {
+void Registrar::note_start(const pb::SyncRequest& request, bool new_edition, SyncAnswer answer) {
   const std::string& tap = request.node().name();
   pb::ControlCommand::Starts::Start start;
   start.set_node(tap);
   start.set_life(request.life());
+  if (new_edition) start.set_edition(stated_edition(request.edition()));
   if (request.has_leftovers()) *start.mutable_leftovers() = request.leftovers();
   if (request.has_bindings()) *start.mutable_bindings() = request.bindings();
   // A tap in a hurry may ask both through its senior and directly.

@@ -18,8 +18,8 @@ class Registrar {
   // The node is new, or has new addresses.
   void register_node(const pb::SyncRequest& request, SyncAnswer answer);
 
-  // A tap has a new process, or other leftovers or bindings.
-  void note_start(const pb::SyncRequest& request, SyncAnswer answer);
+  // A tap has a new process, or other leftovers or bindings; or any node's program has a `new_edition`.
+  void note_start(const pb::SyncRequest& request, bool new_edition, SyncAnswer answer);
 
   // Raises the alarm if the node's mark is of a later state. The log decides, since this replica may only
   // lag.

@@ -56,9 +56,12 @@ std::vector<std::string> as_log_entries(const pb::ControlCommand& seed) {
     if (room < spec.ByteSizeLong()) {
       // Every founder must write the same, so the stamp comes from the seed's secret.
       const std::string secret = seed.entropy() + std::to_string(commands.size());
-      stamp(commands.emplace_back(), seed.time(), [&, drawn = 0]() mutable {
-        return Reader(hash_token(fmt::format("{} {}", secret, ++drawn))).fixed(sizeof(uint64_t));
-      });
+      stamp(
+          commands.emplace_back(), seed.time(),
+          [&, drawn = 0]() mutable {
+            return Reader(hash_token(fmt::format("{} {}", secret, ++drawn))).fixed(sizeof(uint64_t));
+          },
+          seed.edition());
       room = raft::kMaxCommandBytes / 8;
     }
     room -= std::min(room, spec.ByteSizeLong());
@@ -112,7 +115,7 @@ Result<pb::ClusterSeed> make_seed(pb::ApplySpecs specs, std::string_view operato
 pb::ControlCommand seed_command(pb::ClusterSeed seed, Nanos wall, const std::function<uint64_t()>& random) {
   pb::ControlCommand command;
   *command.mutable_seed() = std::move(seed);
-  stamp(command, wall, random);
+  stamp(command, wall, random, program_editions().own);
   return command;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/drain.h"
+#include "control/editions.h"
 #include "control/groups.h"
 #include "control/health.h"
 #include "control/incarnation.h"
@@ -35,6 +36,7 @@ pb::NodeStatus node_status(const ClusterState& state, const Roster& roster, cons
   pb::NodeStatus status;
   *status.mutable_record()->mutable_spec() = node;
   status.mutable_record()->set_draining(record.draining());
+  status.set_edition(edition_of(state, record));
   status.set_ahead(node.name() == state.settings().went_back());
   for (const pb::Leftover& leftover : record.leftovers().list()) {
     if (leftover.state() != pb::Leftover::FORMER) (*status.add_leftovers() = leftover).clear_seal();
@@ -171,7 +173,9 @@ pb::ClusterStatus make_status(const ClusterState& state, const Roster& roster, c
   }
   status.set_unowned_chains(unowned);
   status.set_restored_at(state.settings().restored_at());
+  status.set_edition(edition_of(state));
   if (!node.empty()) return status;
+  status.set_outdated_chains(count_outdated(state));
   if (const std::string& ahead = state.settings().went_back(); !ahead.empty())
     status.add_problems(fmt::format("{}; {} knows of later changes", kWentBackAdvice, ahead));
   judge_health(status, held_retentions(state), chains_on_others_vnis(state));

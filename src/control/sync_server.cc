@@ -1,5 +1,6 @@
 #include "control/sync_server.h"
 
+#include "control/editions.h"
 #include "control/incarnation.h"
 #include "control/kept_bindings.h"
 #include "control/limits.h"
@@ -17,10 +18,11 @@ bool same_spec(const pb::NodeSpec& a, const pb::NodeSpec& b) {
          a.zone() == b.zone() && a.api_port() == b.api_port();
 }
 
-// Everyone must learn at once of an expulsion, and of group 0's new members before those that they know are
-// gone. Verifiers learn of other groups' members when their hold ends.
+// Everyone must learn at once of an expulsion, of a new edition, and of group 0's new members before those
+// that they know are gone. Verifiers learn of other groups' members when their hold ends.
 uint64_t last_change_for_everyone(const ClusterState& state) {
-  return std::max(state.groups().at(kControlGroup).revision(), state.trust().expulsions_revision());
+  return std::max({state.groups().at(kControlGroup).revision(), state.trust().expulsions_revision(),
+                   state.settings().edition_raised_at()});
 }
 
 // A report goes on to the leader and into `status`, so it holds only what the node's role and work allow.
@@ -86,6 +88,9 @@ void SyncServer::on_sync(pb::SyncRequest request, SyncAnswer answer) {
   const ClusterState* state = state_on(host_);
   if (state == nullptr || !router_.serves(node.role())) return answer(router_.redirect(node.role()));
 
+  const Edition edition = stated_edition(request.edition());
+  if (edition < edition_of(*state))
+    return answer(Editions{edition, edition}.check(edition_of(*state), "the cluster").error());
   registrar_.check_mark(*state, request);
   if (request.first() && !state->settings().export_key().empty()) {
     answer = [name = cluster_name(*state), answer = std::move(answer)](Result<pb::SyncUpdate> update) {
@@ -104,9 +109,10 @@ void SyncServer::on_sync(pb::SyncRequest request, SyncAnswer answer) {
   }
   trim_leftovers(*state, *known, request);
   trim_bindings(*known, request);
-  if (request.has_leftovers() || request.has_bindings() ||
+  const bool new_edition = edition != edition_of(*state, *known);
+  if (new_edition || request.has_leftovers() || request.has_bindings() ||
       (request.life() != 0 && request.life() != known->life()))
-    return registrar_.note_start(request, std::move(answer));
+    return registrar_.note_start(request, new_edition, std::move(answer));
   // This replica has applied the process's start, and so all that the earlier ones had told.
   if (request.life() != 0 && known->has_bindings()) {
     answer = [kept = known->bindings(), answer = std::move(answer)](Result<pb::SyncUpdate> update) {

@@ -164,7 +164,7 @@ Status adopt(const pb::ControlCommand& command, const raft::View& saved, Cluster
 }  // namespace
 
 bool awaits_upgrade(const ClusterState& state) {
-  return state.seeded() && state.settings().edition() < kEdition;
+  return state.seeded() && state.settings().edition() < kFirstRollingEdition;
 }
 
 void migrate(Edit edit) {
@@ -219,7 +219,7 @@ void Restater::propose(Restatement step) {
   const std::string next = step.step() == Restatement::ROWS ? *step.keys().rbegin() + '\0' : "";
   pb::ControlCommand command;
   *command.mutable_restatement() = std::move(step);
-  stamp(command, runtime_.wall(), [this] { return runtime_.random(); });
+  stamp(command, runtime_.wall(), [this] { return runtime_.random(); }, kFirstRollingEdition);
   proposing_ = true;
   host_.propose(kControlGroup, command.SerializeAsString(), [this, next](const Result<std::string>& done) {
     proposing_ = false;

@@ -3,6 +3,8 @@
 #include "control/edit.h"
 #include "raft/host.h"
 
+// For the upgrade from a release before kFirstRollingEdition. Later ones are in editions.h.
+//
 // One replica may have applied a command under an earlier release, and another only after the upgrade, by
 // this release's rules. Their states can then differ. So an upgraded group 0 first agrees on one: its leader
 // restates all of its own through the log, and every replica takes that in place of its own, and migrates it.

@@ -117,8 +117,13 @@ void take_next_epoch(pb::ChainHead& head, uint64_t owner, uint64_t serial, uint6
 
 }  // namespace
 
-Machine::Machine(const raft::View& state, const Layout& layout, std::function<Nanos()> steady_clock)
-    : state_(state), layout_(layout), unclaimed_(0, {}, layout), steady_clock_(std::move(steady_clock)) {
+Machine::Machine(const raft::View& state, const Layout& layout, std::function<Nanos()> steady_clock,
+                 const Editions& editions)
+    : state_(state),
+      layout_(layout),
+      unclaimed_(0, {}, layout),
+      steady_clock_(std::move(steady_clock)),
+      editions_(editions) {
   Machine::reload();
 }
 
@@ -221,6 +226,8 @@ bool Machine::is_new(const pb::SteadyClock& steady) const {
 
 pb::LedgerCommand::Stamp Machine::stamp(const pb::LedgerCommand& command, Nanos now) const {
   pb::LedgerCommand::Stamp stamp;
+  // A new leader may have applied the later edition's commands before its agent has heard of that.
+  stamp.set_edition(edition_to_state(std::max(meta_.edition(), editions_.cluster)));
   stamp.set_rules(kRules);
   stamp.set_clock_ms(clock_at(now) / kMillisecond);
   const pb::SteadyClock steady = leadership_.steady.value_or(pb::SteadyClock());
@@ -248,10 +255,16 @@ void Machine::take_stamp(const pb::LedgerCommand::Stamp& stamp, raft::Batch& cha
   seen_origin_ = of_new_leader ? origin : std::min(origin, seen_origin_.value_or(origin));
 }
 
+Status Machine::failure() const {
+  return meta_.edition() > editions_.own ? editions_.check(meta_.edition(), "a group of verdicts") : Status();
+}
+
 Result<std::string> Machine::apply(std::string_view bytes, raft::Batch& changes) {
   const Result<pb::LedgerCommand> parsed = parse_command(bytes, kMostSavedWrites);
   if (!parsed) return parsed.error();
   const pb::LedgerCommand& command = *parsed;
+  meta_.set_edition(std::max(meta_.edition(), command.stamp().edition()));
+  if (const Status failed = failure(); !failed) return failed.error();
   must_know_format(command.format(), kFormat);
   take_stamp(command.stamp(), changes);
   Transaction transaction{Rows(state_), changes, meta_, calendar_, command.stamp().rules()};

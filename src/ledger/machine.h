@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/edition.h"
 #include "ledger/calendar.h"
 #include "ledger/clock_gaps.h"
 #include "ledger/connection_cache.h"
@@ -19,11 +20,12 @@ namespace cw::ledger {
 // Any other command is applied in time and memory that its size bounds, whether or not it passes WriteCheck.
 class Machine final : public raft::StateMachine {
  public:
-  // Without a `steady_clock`, it measures no outage that it sees as a follower.
+  // Without a `steady_clock`, it measures no outage that it sees as a follower. `editions` must outlive it.
   explicit Machine(const raft::View& state, const Layout& layout = {},
-                   std::function<Nanos()> steady_clock = {});
+                   std::function<Nanos()> steady_clock = {}, const Editions& editions = program_editions());
 
   Result<std::string> apply(std::string_view command, raft::Batch& changes) override;
+  Status failure() const override;
   bool read_on_followers() const override { return false; }
   void reload() override;
   void set_leading(bool leading) override;
@@ -77,6 +79,7 @@ class Machine final : public raft::StateMachine {
   const Layout layout_;
   const ChainList unclaimed_;
   const std::function<Nanos()> steady_clock_;
+  const Editions& editions_;
   std::optional<Nanos> seen_origin_;  // The last leader's origin on our steady clock, by its promptest stamp.
   LeadersClock leaders_clock_;
   pb::LedgerMeta meta_;

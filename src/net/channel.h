@@ -38,6 +38,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
   void close();
 
+  bool has_agreed_on(Edition edition) const { return io::has_agreed_on(*tls_, edition); }
+
   bool connected() const { return state_ == State::kHandshaking || state_ == State::kOpen; }
   bool open() const { return state_ == State::kOpen; }
   bool closed() const { return state_ == State::kClosed; }

@@ -51,6 +51,7 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
         options_(std::move(options)),
         tls_(std::move(tls)),
         identity_(identity_in(tls_.certificate())) {
+    editions_ = options_.editions;
     if (options_.handshake_threads > 0)
       greeters_ = std::make_unique<ThreadPool>(loop, options_.handshake_threads);
   }
@@ -86,6 +87,16 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
       for (const auto& link : all_links()) {
         if (!link->open() || same(link->standing, standing_of(*link))) continue;
         link->lose("what its certificate counts for has changed");
+      }
+    });
+  }
+
+  // Later, as above.
+  void enter_own_edition() override {
+    Runtime::enter_own_edition();
+    loop_.post([this] {
+      for (const auto& link : all_links()) {
+        if (link->open()) keep_if_of_edition(*link);
       }
     });
   }
@@ -151,7 +162,7 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
 
   void accept(Channel::Socket socket) {
     if (links_.size() - callees_.size() >= options_.max_connections) return refuse("too many connections");
-    add_link(tls_.accept(), {}).adopt(std::move(socket), greeters_.get());
+    add_link(tls_.accept(editions_), {}).adopt(std::move(socket), greeters_.get());
   }
 
   void refuse(std::string_view why) {
@@ -182,8 +193,17 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
     return gate_ == nullptr ? Status() : gate_->check_callee(*link.standing, link.address(), method);
   }
 
+  // Two nodes that speak the later edition have agreed on it already, so only the earlier release loses
+  // links.
+  bool keep_if_of_edition(Link& link) {
+    if (link.has_agreed_on(editions_.own) || link.has_agreed_on(editions_.cluster)) return true;
+    link.lose("it does not speak the cluster's edition");
+    return false;
+  }
+
   // A caller without standing keeps its connection, so that each of its calls can be told why.
   void on_open(Link& link, const std::vector<Method>& waiting) override {
+    if (editions_.cluster != options_.editions.cluster && !keep_if_of_edition(link)) return;
     link.standing = standing_of(link);
     if (Link* oldest = shares_.add(link)) oldest->lose("its server has too many connections");
     if (link.address().empty() && !link.standing)
@@ -197,7 +217,7 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
   Result<Link*> dial(const std::string& address) {
     const auto peer = parse_host_port(address);
     if (!peer) return peer.error();
-    Link& link = add_link(tls_.connect(), address);
+    Link& link = add_link(tls_.connect(editions_), address);
     callees_.emplace(address, &link);
     const auto failed = failed_at_.extract(address);
     after(failed ? failed.mapped() + kReconnectPause - now() : 0,

@@ -40,6 +40,7 @@ class NetRuntime : public GatedRuntime {
     size_t max_connections = 64'000;    // Accepted ones.
     Nanos connect_limit = 2 * kSecond;
     size_t handshake_threads = 0;  // For accepted connections. With none, the loop's thread does that work.
+    Editions editions = program_editions();
   };
 
   static Result<std::unique_ptr<NetRuntime>> open(EventLoop& loop, const Options& options);

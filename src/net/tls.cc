@@ -3,28 +3,36 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include <map>
+#include <mutex>
+#include <set>
 #include <system_error>
 #include <vector>
-
-#include "base/version.h"
 
 namespace cw::io {
 namespace {
 
-// The one protocol that a node speaks, as an ALPN list.
-const std::vector<unsigned char>& protocols() {
-  static const std::vector<unsigned char> list = [] {
-    const std::string name = fmt::format("chainwitness/{}", kEdition);
-    const std::string entry = static_cast<char>(name.size()) + name;
-    return std::vector<unsigned char>(entry.begin(), entry.end());
-  }();
-  return list;
+std::string protocol_of(Edition edition) { return fmt::format("chainwitness/{}", edition); }
+
+// As an ALPN list, the latest first. OpenSSL keeps pointers into it, so it lasts as long as the program.
+const std::vector<unsigned char>& protocols(const Editions& editions) {
+  static std::mutex mutex;
+  static std::map<std::set<Edition>, std::vector<unsigned char>> lists;
+  const std::lock_guard lock(mutex);
+  const auto [found, is_new] = lists.try_emplace({editions.cluster, editions.own});
+  for (auto edition = found->first.rbegin(); is_new && edition != found->first.rend(); ++edition) {
+    const std::string name = protocol_of(*edition);
+    found->second.push_back(name.size());
+    found->second.insert(found->second.end(), name.begin(), name.end());
+  }
+  return found->second;
 }
 
-int choose_protocol(SSL*, const unsigned char** chosen, unsigned char* chosen_size,
+int choose_protocol(SSL* session, const unsigned char** chosen, unsigned char* chosen_size,
                     const unsigned char* offered, unsigned offered_size, void*) {
-  const int outcome = SSL_select_next_proto(const_cast<unsigned char**>(chosen), chosen_size,
-                                            protocols().data(), protocols().size(), offered, offered_size);
+  const auto& own = *static_cast<const std::vector<unsigned char>*>(SSL_get_app_data(session));
+  const int outcome = SSL_select_next_proto(const_cast<unsigned char**>(chosen), chosen_size, own.data(),
+                                            own.size(), offered, offered_size);
   return outcome == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
 }
 
@@ -42,6 +50,13 @@ std::filesystem::file_time_type time_of(const std::filesystem::path& path) {
 void SslFree::operator()(SSL* session) const { SSL_free(session); }
 void SslFree::operator()(SSL_CTX* context) const { SSL_CTX_free(context); }
 
+bool has_agreed_on(const SSL& session, Edition edition) {
+  const unsigned char* name = nullptr;
+  unsigned size = 0;
+  SSL_get0_alpn_selected(&session, &name, &size);
+  return std::string_view(reinterpret_cast<const char*>(name), size) == protocol_of(edition);
+}
+
 std::string take_openssl_error() {
   const unsigned long code = ERR_peek_error();
   ERR_clear_error();
@@ -49,7 +64,7 @@ std::string take_openssl_error() {
   if (ERR_GET_LIB(code) == ERR_LIB_SSL &&
       (ERR_GET_REASON(code) == SSL_R_NO_APPLICATION_PROTOCOL ||
        ERR_GET_REASON(code) == SSL_AD_REASON_OFFSET + SSL_AD_NO_APPLICATION_PROTOCOL))
-    return "it runs another release of ChainWitness";
+    return "it runs another release of ChainWitness, with no edition in common";
   const char* reason = ERR_reason_error_string(code);
   return reason ? reason : "unknown OpenSSL error";
 }
@@ -94,7 +109,6 @@ Result<TlsContext> TlsContext::between_nodes(const Credentials& credentials) {
   // A machine's own settings may put P-384 first. That makes a handshake six times dearer, and with P-256
   // keys no stronger.
   SSL_CTX_set1_groups_list(context, "X25519:P-256:P-384");
-  SSL_CTX_set_alpn_protos(context, protocols().data(), protocols().size());
   SSL_CTX_set_alpn_select_cb(context, choose_protocol, nullptr);
   return tls;
 }
@@ -109,18 +123,21 @@ Result<TlsContext> TlsContext::for_web_server(const Credentials& credentials) {
 
 const X509* TlsContext::certificate() const { return SSL_CTX_get0_certificate(context_.get()); }
 
-TlsSession TlsContext::accept() {
+TlsSession TlsContext::accept(const Editions& editions) {
   if (followed_ && time_of(followed_->certificate) != written_at_) {
     // It fails while the key has yet to follow the certificate.
     if (auto renewed = for_web_server(*followed_)) *this = std::move(*renewed);
   }
   TlsSession session(SSL_new(context_.get()));
+  SSL_set_app_data(session.get(), &protocols(editions));
   SSL_set_accept_state(session.get());
   return session;
 }
 
-TlsSession TlsContext::connect() const {
+TlsSession TlsContext::connect(const Editions& editions) const {
   TlsSession session(SSL_new(context_.get()));
+  const std::vector<unsigned char>& offer = protocols(editions);
+  SSL_set_alpn_protos(session.get(), offer.data(), offer.size());
   SSL_set_connect_state(session.get());
   return session;
 }

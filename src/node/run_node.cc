@@ -26,6 +26,7 @@
 #include "setup/recovery/token_reset.h"
 #include "setup/recovery/write_offs.h"
 #include "setup/renewal.h"
+#include "setup/stored_edition.h"
 #include "store/rocks_store.h"
 
 namespace cw::node {
@@ -71,6 +72,7 @@ class RunningNode {
       });
     }
     Status status = keep(lock_, io::lock_file(data_.lock(node_.name)));
+    if (status) status = check_no_later_edition(data_, node_.name, program_editions());
     if (status) status = keep(runtime_, io::NetRuntime::open(loop_, link_options(node_, data_)));
     if (status) status = check_certificate();
     if (status) status = start_service();

@@ -76,13 +76,14 @@ void Group::close() {
 Status Group::apply_entries(Answers& answers) {
   Core& core = replica_.core();
   size_t rows = 0;
-  Status saved;
+  Status saved = machine_->failure();
   const auto apply = [&](Index index, const pb::Entry& entry) {
     Batch changes = core.state.new_changes();
     Result<std::string> result;
     if (entry.has_command()) result = machine_->apply(entry.command(), changes);
     for (const Batch::Change& change : changes.changes()) rows += 1 + change.value.size() / kBytesPerRow;
-    saved = core.state.save(index, std::move(changes));
+    saved = machine_->failure();
+    if (saved) saved = core.state.save(index, std::move(changes));
     if (saved && !proposals_.empty() && proposals_.front().index == index) {
       answers.emplace_back(std::move(proposals_.front().done), std::move(result));
       proposals_.pop_front();

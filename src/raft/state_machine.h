@@ -25,6 +25,10 @@ class StateMachine {
   // store refuses the changes and the replica stops.
   virtual Result<std::string> apply(std::string_view command, Batch& changes) = 0;
 
+  // Set once it has met a command or a state that its program cannot follow. Nothing of that command is
+  // saved, and the host stops.
+  virtual Status failure() const { return {}; }
+
   // Whether anyone reads it on followers. If not, they hear of a commit only with the next entry or
   // heartbeat.
   virtual bool read_on_followers() const { return true; }

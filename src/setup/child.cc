@@ -34,7 +34,47 @@ std::string describe_end(int status, const std::filesystem::path& log) {
   return fmt::format("exited with code {}: {}", WEXITSTATUS(status), last_line(log));
 }
 
+Result<pid_t> spawn(const std::vector<std::string>& arguments, const std::filesystem::path& log_file) {
+  std::vector<char*> words;
+  words.reserve(arguments.size() + 1);
+  for (const std::string& argument : arguments) words.push_back(const_cast<char*>(argument.c_str()));
+  words.push_back(nullptr);
+
+  posix_spawn_file_actions_t files;
+  posix_spawn_file_actions_init(&files);
+  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  // A node that can have no log, as on a read-only disk, writes to the supervisor's own output.
+  const io::Descriptor log(open(log_file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+  if (log.get() >= 0) posix_spawn_file_actions_adddup2(&files, log.get(), STDOUT_FILENO);
+  if (log.get() >= 0) posix_spawn_file_actions_adddup2(&files, log.get(), STDERR_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
+
+  // In a group of its own, so that Ctrl-C reaches only the supervisor, which then stops it.
+  sigset_t none;
+  sigemptyset(&none);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setsigmask(&attributes, &none);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK);
+
+  pid_t pid = 0;
+  const int error = posix_spawn(&pid, words[0], &files, &attributes, words.data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&files);
+  if (error == 0) return pid;
+  return fail(Code::kIo, "cannot run {}: {}", arguments[0], std::generic_category().message(error));
+}
+
 }  // namespace
+
+Status run_once(const std::vector<std::string>& arguments, const std::filesystem::path& log) {
+  const Result<pid_t> pid = spawn(arguments, log);
+  if (!pid) return pid.error();
+  int status = 0;
+  while (waitpid(*pid, &status, 0) < 0 && errno == EINTR) {
+  }
+  return status == 0 ? Status() : fail(Code::kIo, "{} {}", arguments[0], describe_end(status, log));
+}
 
 Child::Child(std::vector<std::string> arguments, std::filesystem::path log)
     : arguments_(std::move(arguments)), log_(std::move(log)), thread_([this] { keep_running(); }) {}
@@ -100,7 +140,7 @@ void Child::keep_running() {
   while (changed_.wait(lock, [this] { return wanted_ || stopping_; }), !stopping_) {
     const auto began = std::chrono::steady_clock::now();
     bool killed = false;
-    if (const Result<pid_t> spawned = spawn()) {
+    if (const Result<pid_t> spawned = spawn(arguments_, log_)) {
       pid_ = *spawned;
       const int status = reap(lock);
       killed = WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL;
@@ -118,37 +158,6 @@ void Child::keep_running() {
     const auto pause = std::min<std::chrono::milliseconds>(kLongestPause, 50ms * quick_failures_);
     changed_.wait_for(lock, pause, [this] { return stopping_; });
   }
-}
-
-Result<pid_t> Child::spawn() const {
-  std::vector<char*> words;
-  words.reserve(arguments_.size() + 1);
-  for (const std::string& argument : arguments_) words.push_back(const_cast<char*>(argument.c_str()));
-  words.push_back(nullptr);
-
-  posix_spawn_file_actions_t files;
-  posix_spawn_file_actions_init(&files);
-  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  // A node that can have no log, as on a read-only disk, writes to the supervisor's own output.
-  const io::Descriptor log(open(log_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
-  if (log.get() >= 0) posix_spawn_file_actions_adddup2(&files, log.get(), STDOUT_FILENO);
-  if (log.get() >= 0) posix_spawn_file_actions_adddup2(&files, log.get(), STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
-
-  // In a group of its own, so that Ctrl-C reaches only the supervisor, which then stops it.
-  sigset_t none;
-  sigemptyset(&none);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setsigmask(&attributes, &none);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK);
-
-  pid_t pid = 0;
-  const int error = posix_spawn(&pid, words[0], &files, &attributes, words.data(), environ);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&files);
-  if (error == 0) return pid;
-  return fail(Code::kIo, "cannot run {}: {}", arguments_[0], std::generic_category().message(error));
 }
 
 // Waits for the program to end, without the lock, and returns its wait status.

@@ -38,7 +38,6 @@ class Child {
 
  private:
   void keep_running();
-  Result<pid_t> spawn() const;
   int reap(std::unique_lock<std::mutex>& lock);
   void send(int number) const;
 
@@ -54,5 +53,8 @@ class Child {
   double past_cpu_seconds_ = 0;
   std::thread thread_;
 };
+
+// Runs a program to its end, with its output added to `log`. The error has the last line of that.
+Status run_once(const std::vector<std::string>& arguments, const std::filesystem::path& log);
 
 }  // namespace cw::node

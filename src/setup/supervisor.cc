@@ -78,12 +78,16 @@ class ProcessSupervisor final : public Supervisor {
   }
 
   void add(const fs::path& program, const Settings& settings, const std::vector<NodeSettings>& nodes) {
+    program_ = program;
     data_ = settings.data;
     for (const NodeSettings& node : nodes) places_[node.name] = members_.size();
     spawn(members_.emplace_back(Member{nodes, command_for(program, settings, nodes)}));
   }
 
-  void reload() override {
+  Status reload() override {
+    const std::vector<std::string> check{program_, "upgrade", "check", "--data-dir",
+                                         fs::absolute(data_.root)};
+    if (Status able = run_once(check, data_.log("reload")); !able) return able;
     for (const bool taps : {false, true}) {
       if (taps) std::ignore = wait_ready(kReloadPatience);
       auto chosen = members_ | std::views::filter([&](const Member& member) {
@@ -98,6 +102,7 @@ class ProcessSupervisor final : public Supervisor {
         spawn(member);
       }
     }
+    return {};
   }
 
   Status wait_ready(Nanos timeout) override {
@@ -163,6 +168,7 @@ class ProcessSupervisor final : public Supervisor {
     return {};
   }
 
+  fs::path program_;
   DataFolder data_;
   std::vector<Member> members_;
   std::map<std::string, size_t> places_;  // Of each node among those.

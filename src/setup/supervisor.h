@@ -32,8 +32,9 @@ class Supervisor {
   virtual bool all_failing() const = 0;
 
   // Runs every node anew, from the program as it now is on disk. The taps go last, once the others are ready,
-  // and hand over what they can. No other call may be made meanwhile.
-  virtual void reload() = 0;
+  // and hand over what they can. No other call may be made meanwhile. It stops nothing unless that program
+  // says that it can run them.
+  virtual Status reload() = 0;
 
   // SIGKILL. The node has gone when this returns, and stays down until restart().
   virtual void kill(const std::string& node) = 0;

@@ -1,5 +1,6 @@
 #include "tapd/handover.h"
 
+#include "base/rehearsal.h"
 #include "base/wire.h"
 
 namespace cw::node {
@@ -22,7 +23,7 @@ bool drain_until_readable(TapPump& pump, const io::LocalSocket& socket, Nanos de
   return false;
 }
 
-void hand_over(io::LocalSocket listener, std::unique_ptr<TapPump> pump) {
+void hand_over(io::LocalSocket listener, std::unique_ptr<TapPump> pump, Edition edition) {
   const Nanos deadline = io::monotonic_now() + kLongestWait;
   if (!drain_until_readable(*pump, listener, deadline)) return;
   const std::optional<io::LocalSocket> successor = io::LocalSocket(std::move(listener)).accept();
@@ -34,7 +35,8 @@ void hand_over(io::LocalSocket listener, std::unique_ptr<TapPump> pump) {
     out.varint(attachment.program);
     if (!successor->send(bytes, attachment.in_tcx.get())) return;
   }
-  if (successor->send("") && successor->receive()) successor->send(pump->save_logs());
+  if (successor->send("") && successor->receive())
+    successor->send(rehearsal::in_edition(edition, pump->save_logs()));
 }
 
 std::vector<Attachment> ask_for_attachments(const io::LocalSocket& predecessor) {
@@ -51,10 +53,11 @@ std::vector<Attachment> ask_for_attachments(const io::LocalSocket& predecessor) 
 
 }  // namespace
 
-std::jthread await_successor(const std::filesystem::path& folder, std::unique_ptr<TapPump> pump) {
+std::jthread await_successor(const std::filesystem::path& folder, std::unique_ptr<TapPump> pump,
+                             Edition edition) {
   pump->close_sockets();
   std::optional<io::LocalSocket> listener = io::LocalSocket::listen(folder / kSocketName);
-  return listener ? std::jthread(hand_over, std::move(*listener), std::move(pump)) : std::jthread();
+  return listener ? std::jthread(hand_over, std::move(*listener), std::move(pump), edition) : std::jthread();
 }
 
 std::optional<io::LocalSocket> find_predecessor(const std::filesystem::path& folder) {
@@ -65,7 +68,9 @@ void succeed(const io::LocalSocket& predecessor, TapPump& pump) {
   pump.take_over(ask_for_attachments(predecessor), [&] {
     std::optional<io::LocalSocket::Message> logs =
         predecessor.send("") ? predecessor.receive() : std::nullopt;
-    return logs ? std::move(logs->bytes) : "";
+    if (!logs) return std::string();
+    const Edition edition = rehearsal::edition_of(logs->bytes, program_editions());
+    return rehearsal::from_edition(edition, std::move(logs->bytes));
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/edition.h"
 #include "os/local_socket.h"
 #include "tapd/tap_pump.h"
 
@@ -14,7 +15,9 @@
 namespace cw::node {
 
 // Reads the pump's ring until a successor has taken over, or a few seconds have passed.
-std::jthread await_successor(const std::filesystem::path& folder, std::unique_ptr<TapPump> pump);
+// It writes the cluster's `edition`, since the successor may be of the release before.
+std::jthread await_successor(const std::filesystem::path& folder, std::unique_ptr<TapPump> pump,
+                             Edition edition);
 
 std::optional<io::LocalSocket> find_predecessor(const std::filesystem::path& folder);
 void succeed(const io::LocalSocket& predecessor, TapPump& pump);

@@ -4,6 +4,7 @@
 
 #include <cassert>
 
+#include "base/rehearsal.h"
 #include "verify/entry.h"
 
 namespace cw::verify {
@@ -37,14 +38,15 @@ std::unique_ptr<ChainList> ChainList::open(Runtime& runtime, VerdictSink& sink, 
   Result<Mark> mark = decode_mark(saved.mark);
   if (mark && mark->next_block == Mark::kAllBlocks && !settings.removed())
     mark = fail(Code::kInvalid, "the saved mark says that it was removed");
-  const Result<Checkpoint> checkpoint = decode_checkpoint(saved.checkpoint);
+  const Edition edition = rehearsal::edition_of(saved.checkpoint, runtime.editions());
+  const Result<Checkpoint> checkpoint = decode_checkpoint(rehearsal::from_edition(edition, saved.checkpoint));
   for (const Error* error : {mark ? nullptr : &mark.error(), checkpoint ? nullptr : &checkpoint.error()}) {
     if (error != nullptr)
       spdlog::error("chain {} goes on from the present: {}", settings.id(), error->message);
   }
   const Nanos note_every = kOldestNote - settings.id() % kNoteTurns * kSecond;
   std::unique_ptr<ChainList> list(
-      new ChainList(runtime, {sink, settings.id(), saved, std::move(hooks)}, note_every));
+      new ChainList(runtime, {sink, settings.id(), saved, std::move(hooks), runtime.editions()}, note_every));
   list->mark_ = mark && *mark != Mark() ? *mark : first_mark(settings);
   if (!mark) list->forget_mark(settings);
   list->added_by_ -= list->mark_.age_ms * kMillisecond;

@@ -1,5 +1,7 @@
 #include "verify/outbox.h"
 
+#include "base/rehearsal.h"
+
 namespace cw::verify {
 
 void Outbox::add(Item item) {
@@ -21,12 +23,13 @@ void Outbox::add(Item item) {
 void Outbox::send() {
   Item& item = items_.front();
   const size_t count = item.verdicts.size();
-  VerdictBatch batch{chain_,
-                     epoch_,
-                     saved_sequence_,
-                     std::move(item.verdicts),
-                     encode(item.mark),
-                     item.checkpoint ? encode(*item.checkpoint) : std::string()};
+  VerdictBatch batch{
+      chain_,
+      epoch_,
+      saved_sequence_,
+      std::move(item.verdicts),
+      encode(item.mark),
+      item.checkpoint ? rehearsal::in_edition(editions_.cluster, encode(*item.checkpoint)) : std::string()};
   sink_.append(std::move(batch), [this, count](const Status& status) {
     if (!status) return hooks_.refused(status.error());
     saved_sequence_ += count;

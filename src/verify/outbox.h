@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/edition.h"
 #include "base/verdict_sink.h"
 #include "verify/checkpoint.h"
 #include "verify/fifo.h"
@@ -25,8 +26,10 @@ class Outbox {
     std::function<void(const Error&)> refused;  // Nothing more is sent after it.
   };
 
-  Outbox(VerdictSink& sink, ChainId chain, const SavedChain& saved, Hooks hooks)
+  Outbox(VerdictSink& sink, ChainId chain, const SavedChain& saved, Hooks hooks,
+         const Editions& editions = program_editions())
       : sink_(sink),
+        editions_(editions),
         chain_(chain),
         epoch_(saved.epoch),
         saved_sequence_(saved.next_sequence),
@@ -45,6 +48,7 @@ class Outbox {
   void send();
 
   VerdictSink& sink_;
+  const Editions& editions_;  // Marks and checkpoints take the cluster's.
   ChainId chain_;
   uint64_t epoch_;
   uint64_t saved_sequence_;

@@ -168,6 +168,8 @@ class OpenApi(unittest.TestCase):
         self.call("delete", OPERATOR + "/tenants/{tenant}", tenant="new")
         self.call("put", OPERATOR + "/retention", {"retention": "30d"})
         self.call("get", OPERATOR + "/retention")
+        edition = self.call("get", OPERATOR + "/status")["edition"]
+        self.assertEqual(self.call("post", OPERATOR + "/upgrade/finish")["edition"], edition)
         self.call("get", OPERATOR + "/backup/{group}/{copy}/{piece}", group=0, copy=7, piece=0)
         self.call("post", OPERATOR + "/backup/{group}/{copy}/{piece}", {"held": []}, group=1, copy=7, piece=0)
         specs = [node["record"]["spec"] for node in self.call("get", OPERATOR + "/status")["nodes"]]

@@ -1,5 +1,6 @@
 #include <random>
 
+#include "base/rehearsal.h"
 #include "tests/ledger/fixture.h"
 
 namespace cw::ledger::test {
@@ -170,6 +171,35 @@ TEST(Expiry, ALargeWindowGoesInManySmallTicksThroughRestarts) {
   }
   EXPECT_LT(ledger.store().largest_write, 10'000);
   EXPECT_EQ(ledger.store().size(), 2);
+}
+
+TEST(MachineOfAnEarlierRelease, FailsAtTheNextEditionsFirstCommandAndAtItsRows) {
+  Editions editions = rehearsal::kNextRelease;
+  raft::MemoryStore rows;
+  raft::MemoryStore earlier_rows;
+  Machine leader(rows, {}, {}, editions);
+  Machine earlier(earlier_rows);
+  leader.keep_time(kSecond, kSecond);
+  const auto tick_both = [&] {
+    pb::LedgerCommand command;
+    command.set_format(kFormat);
+    command.mutable_tick();
+    *command.mutable_stamp() = leader.stamp(command, kSecond);
+    for (const auto& [machine, store] : {std::pair(&leader, &rows), {&earlier, &earlier_rows}}) {
+      raft::Batch changes;
+      if (machine->apply(command.SerializeAsString(), changes)) std::ignore = store->write(changes);
+    }
+  };
+  tick_both();
+  EXPECT_EQ(rows_of(rows), rows_of(earlier_rows));
+  EXPECT_TRUE(earlier.failure() && Machine(rows).failure());
+
+  editions.cluster = editions.own;
+  tick_both();
+  EXPECT_TRUE(leader.failure());
+  EXPECT_FALSE(earlier.failure());
+  EXPECT_EQ(earlier.meta().commands(), 1);
+  EXPECT_FALSE(Machine(rows).failure());
 }
 
 TEST_F(MachineTest, N3241_AFirstRetentionTimeErasesAQuietChainsOldVerdicts) {

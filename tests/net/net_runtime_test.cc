@@ -6,6 +6,7 @@
 #include <boost/asio/ssl.hpp>
 #include <deque>
 
+#include "base/rehearsal.h"
 #include "base/version.h"
 #include "tests/net/network_fixture.h"
 
@@ -259,6 +260,30 @@ TEST_F(NetRuntimeTest, H626_H627_H615_H616_H1117_ANodeOfAnotherReleaseGetsNoConn
   };
   EXPECT_TRUE(connects(kEdition));
   for (const uint32_t other : {2U, kEdition - 1, kEdition + 1}) EXPECT_FALSE(connects(other)) << other;
+}
+
+TEST_F(NetRuntimeTest, TheNextReleaseTalksToThisOneUntilTheUpgradeIsFinished) {
+  const auto of_next_release = [&](const std::string& node) {
+    NetRuntime::Options next = options(node);
+    next.editions = rehearsal::kNextRelease;
+    return next;
+  };
+  Peer finished(of_next_release("finished"));
+  Peer unaware(of_next_release("unaware"));
+  for (Peer* peer : {&caller_, &unaware}) {
+    EXPECT_TRUE(peer->call(finished.address, kEcho));
+    EXPECT_TRUE(finished.call(peer->address, kEcho));
+  }
+  auto held = unaware.start_call(finished.address, kHold);
+  ASSERT_TRUE(unaware.call(finished.address, kEcho));
+
+  finished.thread->run([&] { finished.runtime->enter_own_edition(); });
+  finished.thread->run([&] { finished.held.front()(std::string()); });
+  EXPECT_TRUE(held.get());
+  EXPECT_FALSE(caller_.call(finished.address, kEcho));  // Perhaps on the connection that it had.
+  EXPECT_THAT(caller_.call(finished.address, kEcho).error().message, HasSubstr("no edition in common"));
+  EXPECT_THAT(finished.call(caller_.address, kEcho).error().message, HasSubstr("no edition in common"));
+  EXPECT_TRUE(finished.call(unaware.address, kEcho));
 }
 
 TEST_F(NetRuntimeTest, CountsBytesByMethodAndScope) {

@@ -120,7 +120,7 @@ TEST_F(SupervisorTest, JoinedTapsShareAProcessThatOneWhichCannotStartDoesNotStop
   ASSERT_TRUE(cluster_->wait_ready(kPatient));
   for (const NodeSettings& node : settings_.nodes) EXPECT_EQ(cluster_->pid(node.name) == taps, node.is_tap());
 
-  cluster_->reload();
+  ASSERT_TRUE(cluster_->reload());
   EXPECT_TRUE(cluster_->wait_ready(kPatient));
   EXPECT_NE(cluster_->pid("exit-1"), taps);
 }
@@ -129,10 +129,39 @@ TEST_F(SupervisorTest, AReloadGivesEveryNodeANewProcess) {
   ASSERT_NO_FATAL_FAILURE(start());
   std::set<pid_t> before{0};
   for (const NodeSettings& node : settings_.nodes) before.insert(cluster_->pid(node.name));
-  cluster_->reload();
+  ASSERT_TRUE(cluster_->reload());
   ASSERT_TRUE(cluster_->wait_ready(kPatient));
   for (const NodeSettings& node : settings_.nodes) EXPECT_FALSE(before.contains(cluster_->pid(node.name)));
   EXPECT_TRUE(eventually([&] { return serves_the_chain("exit-1"); }));
+}
+
+TEST_F(SupervisorTest, AProgramThatLacksTheClustersEditionIsRefusedWithTheCause) {
+  const fs::path program = settings_.data.root / "program";
+  const auto install = [&](const fs::path& release) {
+    fs::remove(program);
+    fs::create_symlink(release, program);
+  };
+  ASSERT_TRUE(set_up(settings_));
+  install(CW_BINARY_DIR "/next/chainwitness");
+  cluster_ = std::move(*Supervisor::start(settings_, {.program = program}));
+  ASSERT_TRUE(cluster_->wait_ready(kPatient));
+  const auto operators = http::Client::open({{settings_.nodes.back().api_url()},
+                                             *io::read_trimmed(settings_.data.operator_token()),
+                                             settings_.data.authority(),
+                                             kPatient});
+  ASSERT_TRUE(eventually([&] {
+    const auto answer = (*operators)->request("POST", "/v1/operator/upgrade/finish");
+    return answer && answer->body.find(R"("waiting_for":[])") != std::string::npos;
+  }));
+
+  install(kProgram);
+  const pid_t tagger = cluster_->pid("tagger-1");
+  const auto cause = testing::AllOf(HasSubstr("is of edition 1005"), HasSubstr("cannot be rolled back"));
+  EXPECT_THAT(cluster_->reload().error().message, cause);
+  EXPECT_EQ(cluster_->pid("tagger-1"), tagger);
+  cluster_->signal("tagger-1", SIGKILL);
+  ASSERT_TRUE(eventually([&] { return cluster_->pid("tagger-1") != tagger; }));
+  EXPECT_THAT(cluster_->wait_ready(kPatient).error().message, cause);
 }
 
 TEST_F(SupervisorTest, KeepsItsDataAcrossRestartsAndServesHttps) {

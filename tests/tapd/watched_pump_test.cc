@@ -48,7 +48,7 @@ class WatchedPumpTest : public kernel::InOwnNetwork {
 
   // Leaves a new pump with the chain set, which has yet to take over.
   std::jthread step_down() {
-    std::jthread leaving = await_successor(folder.path(), std::exchange(pump, nullptr));
+    std::jthread leaving = await_successor(folder.path(), std::exchange(pump, nullptr), kEdition);
     open(true);
     EXPECT_TRUE(pump->set_chain(chain));
     sequence = 0;

@@ -357,6 +357,10 @@ void OperatorApi::add_cluster_routes(http::Router& router) {
                parsed ? answer_when_heard(audience, {}, responder)
                       : responder->respond(response_for(parsed.error()));
              }));
+  router.add("POST", route("upgrade/finish"), changing([](const Request&, Change& change) {
+               change.command.set_finish_upgrade(true);
+               return Status();
+             }));
   router.add("POST", route("admit"), changing([](const Request& request, Change& change) {
                return from_json(request.body, *change.command.mutable_admit());
              }));
@@ -406,6 +410,7 @@ void OperatorApi::submit(Change change, const control::Principal& by, Responder 
         answer.set_changed(result->changed());
         answer.set_unchanged(result->unchanged());
         answer.set_removed(result->removed());
+        if (result->edition() != 0) answer.set_edition(result->edition());
         *answer.mutable_differences() = result->differences();
         if (is_dry) *answer.mutable_new_tenants() = result->new_tenants();
         if (!secret.empty()) answer.set_secret(push::format_secret(secret));

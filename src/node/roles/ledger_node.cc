@@ -15,7 +15,8 @@ constexpr Nanos kExerciseEvery = 5 * kSecond;
 
 raft::MachineFactory verdict_machines(Runtime& runtime) {
   return [&runtime](raft::GroupId, const raft::View& state) {
-    return std::make_unique<ledger::Machine>(state, ledger::Layout(), [&runtime] { return runtime.now(); });
+    return std::make_unique<ledger::Machine>(
+        state, ledger::Layout(), [&runtime] { return runtime.now(); }, runtime.editions());
   };
 }
 constexpr int kMostEndsAtOnce = 500;  // Of chains, in a report or a tick.

@@ -10,11 +10,14 @@ http::Response health_response(const Status& health) {
 }
 
 Status check_contact(const control::Agent& agent, Nanos now) {
-  if (agent.synced_at() == kLongAgo) return fail(Code::kUnavailable, "it has not reached the cluster yet");
+  const auto cause = [&] { return agent.trouble().empty() ? "" : ": " + agent.trouble(); };
+  if (agent.synced_at() == kLongAgo)
+    return fail(Code::kUnavailable, "it has not reached the cluster yet{}", cause());
   if (control::is_tap(agent.self().role()) && !agent.disk()) return agent.disk();
   const Nanos silence = now - agent.synced_at();
   if (silence <= 2 * control::sync_hold(agent.self().role()) + 2 * kSecond) return {};
-  return fail(Code::kUnavailable, "it has not reached the cluster for {}", format_duration(silence));
+  return fail(Code::kUnavailable, "it has not reached the cluster for {}{}", format_duration(silence),
+              cause());
 }
 
 }  // namespace cw::node

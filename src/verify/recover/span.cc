@@ -21,6 +21,8 @@ pb::Chain path_of(pb::Chain chain) {
   chain.clear_changed_at();
   chain.clear_key();
   chain.clear_former_key();
+  chain.clear_edition();
+  chain.clear_former_edition();
   chain.clear_former_naming_differs();
   chain.clear_flows();
   chain.clear_max_delay_us();
