@@ -122,6 +122,8 @@ format:
 package: all
 	@tools/install-packages package
 	cd build && cpack
+	cmake --build build --target chainwitness-launcher
+	packaging/archive/make.sh build
 
 # Needs root. Runs the package's units under systemd, in an emulated machine.
 test-package: package

@@ -3,6 +3,10 @@ set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS alerts.yml)
 file(READ alerts.yml rules)
 file(CONFIGURE OUTPUT ${CMAKE_BINARY_DIR}/alert_rules.inc CONTENT "R\"embedded(@rules@)embedded\"" @ONLY)
 
+# For archive/make.sh.
+add_executable(chainwitness-launcher archive/launcher.cc)
+target_link_options(chainwitness-launcher PRIVATE -static LINKER:--gc-sections)
+
 # The Debian package. `make package` builds it.
 install(TARGETS chainwitness chainwitness-lab DESTINATION bin)
 install(FILES chainwitness.service chainwitness@.service DESTINATION /lib/systemd/system)

@@ -104,6 +104,8 @@ cluster_script(KeysKeepToTheirScopes env CHAINWITNESS=$<TARGET_FILE:chainwitness
                ${CMAKE_CURRENT_SOURCE_DIR}/bugs/expect.sh Fixed ${CMAKE_CURRENT_SOURCE_DIR}/gateway/keys_check.py)
 cluster_script(AServerJoinsWithAToken env CHAINWITNESS=$<TARGET_FILE:chainwitness>
                ${CMAKE_CURRENT_SOURCE_DIR}/bugs/expect.sh Fixed ${CMAKE_CURRENT_SOURCE_DIR}/setup/join_check.py)
+cluster_script(TheArchiveRunsFromAnEmptyRoot env CHAINWITNESS=$<TARGET_FILE:chainwitness>
+               ${CMAKE_CURRENT_SOURCE_DIR}/bugs/expect.sh Fixed ${CMAKE_CURRENT_SOURCE_DIR}/package/archive_check.py)
 
 file(GLOB scenarios CONFIGURE_DEPENDS pilot/scenarios/*.sh)
 foreach(script ${scenarios})

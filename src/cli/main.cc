@@ -5,8 +5,10 @@
 #include "cli/tenant/commands.h"
 #include "cli/up.h"
 #include "cli/verify.h"
+#include "os/archive.h"
 
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
+  cw::io::keep_to_own_libraries();
   CLI::App app("Tells tenants when packets crossing their service chain were tampered with.", "chainwitness");
   cw::cli::add_up_and_init(app);
   cw::cli::add_run(app);

@@ -9,6 +9,7 @@
 
 #include "base/text.h"
 #include "net/names.h"
+#include "os/archive.h"
 #include "os/clock.h"
 #include "os/files.h"
 #include "os/host.h"
@@ -206,6 +207,8 @@ class CurlClient final : public Client {
     } else if (!options_.authority.empty()) {
       set(CURLOPT_CAINFO, options_.authority.c_str());
       set(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
+    } else if (!system_authorities_.empty()) {
+      set(CURLOPT_CAINFO, system_authorities_.c_str());
     }
   }
 
@@ -254,6 +257,7 @@ class CurlClient final : public Client {
   }
 
   const Options options_;
+  const std::filesystem::path system_authorities_ = io::system_authorities();
   Owned<curl_slist, curl_slist_free_all> headers_;
   const Owned<CURLM, curl_multi_cleanup> multi_{curl_multi_init()};  // It keeps the connections.
   std::array<char, CURL_ERROR_SIZE> cause_{};

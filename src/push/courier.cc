@@ -18,6 +18,7 @@
 
 #include "base/version.h"
 #include "net/names.h"
+#include "os/archive.h"
 #include "os/clock.h"
 #include "os/host.h"
 
@@ -44,8 +45,13 @@ std::shared_ptr<asio::ssl::context> make_context(const std::string& authorities)
   SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
   context->set_verify_mode(asio::ssl::verify_peer);
   X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context->native_handle()), X509_V_FLAG_PARTIAL_CHAIN);
-  authorities.empty() ? context->set_default_verify_paths()
-                      : context->add_certificate_authority(asio::buffer(authorities));
+  if (authorities.empty()) {
+    boost::system::error_code unreadable;  // The receiver's certificate is then refused, with that cause.
+    context->set_default_verify_paths();
+    std::ignore = context->load_verify_file(io::system_authorities(), unreadable);
+  } else {
+    context->add_certificate_authority(asio::buffer(authorities));
+  }
   return context;
 }
 

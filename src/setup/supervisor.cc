@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "net/http_client.h"
+#include "os/archive.h"
 #include "os/clock.h"
 #include "os/files.h"
 #include "setup/child.h"
@@ -182,9 +183,7 @@ Result<std::unique_ptr<Supervisor>> Supervisor::start(const Settings& settings, 
     return fail(Code::kNotFound, "no node in the settings has the host \"{}\"", host);
   }
   if (Status made = io::make_folders(settings.data.log("any").parent_path()); !made) return made.error();
-  const fs::path program = options.program.empty()
-                               ? fs::read_symlink("/proc/self/exe").replace_filename("chainwitness")
-                               : options.program;
+  const fs::path program = options.program.empty() ? io::program_to_start() : options.program;
   auto supervisor = std::make_unique<ProcessSupervisor>();
   std::map<std::string, std::vector<NodeSettings>> taps;  // By server.
   for (const NodeSettings& node : settings.nodes) {

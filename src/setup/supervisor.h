@@ -13,7 +13,7 @@ namespace cw::node {
 class Supervisor {
  public:
   struct Options {
-    std::filesystem::path program;   // Empty: the `chainwitness` beside the running program.
+    std::filesystem::path program;   // Empty: io::program_to_start().
     std::vector<std::string> hosts;  // If any, only the nodes on these hosts are run.
     bool joins_taps = false;  // A server's taps share a process, and so all that is done to one of them.
   };

@@ -9,7 +9,6 @@ import pathlib
 import shutil
 import ssl
 import sys
-import time
 
 for folder in "operator", "kernel":
     sys.path.append(str(pathlib.Path(__file__).parents[1] / "bugs" / folder))
@@ -72,16 +71,14 @@ def scene(f):
         lines = f.operator("observe", "watched", "--all", "--json").stdout.splitlines()
         return [verdict for verdict in map(json.loads, lines) if verdict["sequence"] > after]
 
-    def start_and_watch(port, after=-1):
+    def start_and_watch(after=-1):
         f.spawn("s7", "up", "--data-dir", "s7")
         pathlib.Path("watched.toml").write_text(WATCHED)
         assert wait(lambda: f.operator("chain", "apply", "--wait", "watched.toml", check=False).returncode == 0, 60)
         assert f.healthy(), f.status()
-        time.sleep(4)
-        sent = net.Job("client", net.trickle, 3, 500, port).result()
+        assert wait(lambda: net.Job("client", net.trickle, 2).result() and net.tally(verdicts(after)).get("clean"), 90)
         net.Job("client", net.trickle, 0.1, 50, 6000).result()
         assert wait(lambda: findings(verdicts(after)) == {"drop at fw": 5}, 30), findings(verdicts(after))
-        assert net.tally(verdicts(after)).get("clean", 0) > 0, (sent, net.tally(verdicts(after)))
 
     net.network()
     net.sh("nft 'table bridge t { chain c { type filter hook prerouting priority 0; udp dport 6000 drop; }; }'", "fw")
@@ -109,7 +106,7 @@ def scene(f):
     for _ in range(2):
         assert join(token, "s7").returncode == 0
     f.start(leader)
-    start_and_watch(5000)
+    start_and_watch()
 
     # It has what a bundle would, and no more.
     assert not [path for path in pathlib.Path("s7").rglob("*") if path.suffix in (".key", ".token", ".signing-key")]
@@ -152,7 +149,7 @@ def scene(f):
         settings.write("memory_mib = 777\n")
     assert join(invite("s7", "--host", NEW), "s7").returncode == 0
     assert "memory_mib = 777" in pathlib.Path("s7/chainwitness.toml").read_text()
-    start_and_watch(5001)
+    start_and_watch()
 
     # And once more, from a backup that has its chain.
     f.operator("backup", "watching.cwb")
@@ -161,7 +158,7 @@ def scene(f):
     assert wait(lambda: "nodes" in f.status(), 30)
     last = wait(lambda: max((verdict["sequence"] for verdict in verdicts(-1)), default=0), 30)
     assert join(invite("s7", "--host", NEW), "s7").returncode == 0
-    start_and_watch(5002, last)
+    start_and_watch(last)
 
     f.operator("server", "expel", "s7", check=False)
     assert wait(lambda: "expelled" in "".join(log.read_text() for log in pathlib.Path("s7/logs").iterdir()), 30)
