@@ -61,3 +61,7 @@ A joined server is in no settings file, so after a restore or a new authority ea
 
 `tests/control/joining_test.cc` has the rules. `tests/setup/join_check.py` runs real processes with `ca.key` moved away: a proxy loses the answer, group 0's leader is killed, a second key is refused,
 a spoilt answer is refused, and the first key gets in. The server then watches a chain in the kernel and tells five drops, and does so again after each of two restores.
+It passed 20 runs of 20 on a loaded machine. With the rules' checks taken out, it and all 14 unit tests fail.
+
+Two trials were run once, and are not in the suite. Four keys raced for each of ten tokens while group 0's leader was killed: each token served exactly one.
+And `join` was killed at its first rename, then at its second, and so on, eight times: the ninth run completed the folder, and its nodes came up.
