@@ -322,14 +322,14 @@ TEST_P(SlowCpuGatesTest, H414_N2320_NoCpuOverfillsARingThatTheEndOfASpellHasLeft
     const Nanos opens = io::monotonic_now() + kLong.plan.hold(1) * kMicrosecond;
     wait_until([&] { return by_slow.next() || read_at.size() == sent; });
     for (int train = 0; train < 6; ++train) send(std::vector<ChainId>(60, 1));
-    if (io::monotonic_now() > opens + 40 * kMillisecond) GTEST_SKIP() << "the CPU has stalled, as in N1686";
+    if (io::monotonic_now() > opens + 900 * kMillisecond) GTEST_SKIP() << "the CPU has stalled for a second";
     const Nanos limit = io::monotonic_now() + 5 * kSecond;
     wait_until([&] { return read_at.size() == sent || io::monotonic_now() > limit; });
     ASSERT_EQ(read_at.size(), sent);
   }
 }
 
-TEST_P(SlowCpuGatesTest, Open_N1686_AConnectionThatLeavesAStalledCpuStaysInOrder) {
+TEST_P(SlowCpuGatesTest, N1686_AConnectionThatLeavesAStalledCpuStaysInOrder) {
   if (CPU_COUNT(&all_cpus) < 2) GTEST_SKIP() << "it needs two CPUs";
   add_bridge_and_cable();
   start({{1, {}}});
@@ -340,9 +340,7 @@ TEST_P(SlowCpuGatesTest, Open_N1686_AConnectionThatLeavesAStalledCpuStaysInOrder
   move_to(other_cpu());
   std::this_thread::sleep_for(std::chrono::milliseconds(20));
   send();
-  wait_until([&] { return read_at.size() == sent; });
-  if (delivered == offered) GTEST_SKIP() << "the second packet missed the stall";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(delivered, offered), "");
+  expect_all_in_order();
 }
 
 TEST_P(GatesTest, AFloodBehindHeldPacketsEndsTheSpellAndLosesNone) {
