@@ -12,10 +12,12 @@
 #include <bit>
 #include <cassert>
 #include <numeric>
+#include <thread>
 
 #include "kernel/clock_offset.h"
 #include "kernel/program.h"
 #include "kernel/tc_filter.h"
+#include "os/clock.h"
 
 asm(".pushsection .rodata\n.balign 8\ncw_belt_begin:\n.incbin \"" CW_BELT_OBJECT
     "\"\ncw_belt_end:\n.popsection");
@@ -95,10 +97,20 @@ void Belt::Hand::add(Device by, const io::Endpoint& from, const io::Endpoint& to
 
 void Belt::Hand::flush(Side& side) {
   if (side.batch->count == 0) return;
-  side.batch->sent = 0;
-  sendto(side.socket.sending_fd(), &side.number, sizeof side.number, 0,
-         reinterpret_cast<const sockaddr*>(&side.trigger.address), side.trigger.size());
+  constexpr Nanos kLongestTrailer = 2 * kSecond;  // A full backlog drops it.
+  for (Nanos limit = kForever;; std::this_thread::sleep_for(std::chrono::microseconds(20))) {
+    side.batch->sent = 0;
+    sendto(side.socket.sending_fd(), &side.number, sizeof side.number, 0,
+           reinterpret_cast<const sockaddr*>(&side.trigger.address), side.trigger.size());
+    if (side.batch->sent != belt::kTooSoon) break;
+    limit = std::min(limit, io::monotonic_now() + kLongestTrailer);
+    if (io::monotonic_now() > limit) side.batch->trailers_through = side.batch->trailers_sent;
+  }
   failed_ += std::exchange(side.batch->count, 0) - side.batch->sent;
+}
+
+void Belt::Hand::keep_order() {
+  for (const Side& side : sides_) side.batch->keeps_order = 1;
 }
 
 void Belt::Hand::flush() {
@@ -142,8 +154,9 @@ Result<std::unique_ptr<Belt>> Belt::lay(const Veths& wires) {
   for (const bool far : {false, true}) {
     const Namespace::Visit visit(far ? wires.far : wires.near);
     const auto interface = static_cast<int>(if_nametoindex(trigger().device.c_str()));
-    if (Status attached = belt->attach("send_batch", {interface, far}, true); !attached)
-      return attached.error();
+    Status attached = belt->attach("send_batch", {interface, far}, true);
+    if (attached) attached = belt->attach("pass_trailer", {interface, far}, false);
+    if (!attached) return attached.error();
   }
   return belt;
 }

@@ -33,6 +33,9 @@ class Belt {
     void add(Device by, const io::Endpoint& from, const io::Endpoint& to, uint32_t destination,
              Bytes datagram);
     void flush();
+
+    // From now on, nothing passes what it has sent before the first link has that, unless a tagger holds it.
+    void keep_order();
     uint64_t failed() const { return failed_; }
 
     // Takes a few hundred datagrams at most, which last until the next call. Returns whether those were all.

@@ -32,6 +32,9 @@ RingsMap rings CW_SECTION(".maps");
 
 constexpr __u32 kHeaders = 42;  // Ethernet, IPv4 and UDP.
 
+// A source's frames cross the tagger's wire, and then the first link's.
+constexpr __u32 kTrailerLaps = 2;
+
 struct Run {
   __sk_buff* mould;
   __u32 first;
@@ -57,9 +60,25 @@ extern "C" CW_SECTION("tc") int send_batch(__sk_buff* mould) {
   __u32 number = 0;
   Batch* batch = load(mould, kHeaders, number) ? look_up<Batch>(&batches, number) : nullptr;
   if (batch == nullptr) return TC_ACT_SHOT;
+  const auto cpu = call<__u32>(BPF_FUNC_get_smp_processor_id);
+  if (cpu != batch->cpu && current(batch->trailers_through) != batch->trailers_sent) {
+    batch->sent = kTooSoon;
+    return TC_ACT_STOLEN;
+  }
   Run run{mould, number * kBatch, 0};
   call(BPF_FUNC_loop, batch->count, send_frame, &run, 0);
   batch->sent = run.sent;
+  if (batch->keeps_order == 0) return TC_ACT_STOLEN;
+  batch->cpu = cpu;
+  mould->cb[0] = number;
+  mould->cb[1] = ++batch->trailers_sent;
+  mould->cb[2] = kTrailerLaps;
+  return call(BPF_FUNC_redirect, mould->ifindex, BPF_F_INGRESS);
+}
+
+extern "C" CW_SECTION("tc") int pass_trailer(__sk_buff* trailer) {
+  if (--trailer->cb[2] != 0) return call(BPF_FUNC_redirect, trailer->ifindex, BPF_F_INGRESS);
+  if (Batch* batch = look_up<Batch>(&batches, __u32{trailer->cb[0]})) batch->trailers_through = trailer->cb[1];
   return TC_ACT_STOLEN;
 }
 

@@ -23,7 +23,16 @@ struct Frame {
 struct Batch {
   alignas(64) __u32 count;
   __u32 sent;
+
+  // Linux may leave a batch in its CPU's backlog, and move the thread to another. So a *trailer* follows each
+  // batch that must stay in order, and until that is through no other CPU sends the next.
+  __u32 keeps_order;
+  __u32 cpu;
+  __u32 trailers_sent;
+  __u32 trailers_through;
 };
+
+inline constexpr __u32 kTooSoon = ~0U;  // As `sent`.
 
 struct Destination {
   __u32 thread;
