@@ -77,6 +77,7 @@ void ChainChecker::note_packet(const PacketTruth& packet, Nanos unread) {
   if (measured && packet.transit_us != 0) tally_.path_delay.add(packet.transit_us * kMicrosecond);
   if (!departures_.add(packet, unread, measured))
     tally_.violation("connection_reordered", fmt::format("{}, packet {}", chain_, packet.serial));
+  newest_departure_ = std::max(newest_departure_, packet.departed);
   if (packet.has_copies) newest_copy_ = packet.departed;
   if (packet.fate <= Fate::kBlocked && packet.change == Change::kNone && !slips_.contains(packet.serial))
     return;
@@ -226,7 +227,10 @@ void ChainChecker::advance(Nanos now) {
 
 bool ChainChecker::complete() {
   const Nanos copies_pause = std::min(newest_copy_, newest_harmed_copy_ + kLongestRepeating);
-  return readings_.empty() && departures_.first_unjudged() == kForever &&
+  // A packet counts as judged once a block may hold it, and one that was slow to leave may be in the next.
+  const bool all_are_told =
+      totals_.in_verdicts >= totals_.departed || last_current_ > newest_departure_ + kLongestBlock + kTimely;
+  return readings_.empty() && departures_.first_unjudged() == kForever && all_are_told &&
          (newest_harmed_copy_ == kLongAgo || last_current_ > copies_pause + kHopLimit + kTimely);
 }
 

@@ -139,6 +139,7 @@ class ChainChecker {
   Nanos last_current_ = kLongAgo;
   Nanos behind_since_ = kForever;
   Nanos newest_told_ = 0;
+  Nanos newest_departure_ = kLongAgo;
   Nanos newest_copy_ = kLongAgo;
   Nanos newest_harmed_copy_ = kLongAgo;
 

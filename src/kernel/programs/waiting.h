@@ -18,6 +18,13 @@ inline constexpr __u64 kSurelyShut = 100'000;
 // this long is taken for broken.
 inline constexpr __u64 kLongestWait = 1'000'000'000;
 
+// A CPU that can give way does so once the queue is this late.
+inline constexpr __u64 kLongestSpin = 1'000'000;
+
+// TCP may send with its socket locked. The other CPU may then be spinning for that lock, and cannot say so.
+inline constexpr __u64 kLongestSpinIfLocked = 100'000;
+inline constexpr __u64 kLongestWaitIfLocked = 50'000'000;
+
 // What it would cost a CPU that waits to give way. If it can park, that is kMayPark and its frame's share.
 inline constexpr __u32 kYields = 1, kMayPark = 2, kCannotPark = kMayPark + kWholeRoom + 1;
 
@@ -61,8 +68,9 @@ struct Wait {
   __u32 ticket;
   __u32 cpu;
   __u32 cost;
-  __u16 has_room = 0;  // The queue has, for the frame.
-  __u16 outcome = kOvertakes;
+  __u32 patience;
+  __u32 has_room = 0;  // The queue has, for the frame.
+  __u32 outcome = kOvertakes;
 };
 
 CW_INLINE Cpu& cpu_at(HoldState& state, __u32 cpu) { return state.cpus[cpu % kMaxCpus]; }
@@ -76,6 +84,15 @@ CW_INLINE __u64 pause() {
 #pragma unroll
   for (int reading = 0; reading < 11; ++reading) call(BPF_FUNC_ktime_get_ns);
   return read_clock();
+}
+
+extern "C" __attribute__((noinline)) int may_hold_lock(__sk_buff* frame) {
+  bpf_sock* socket = frame->sk;
+  return frame->ingress_ifindex == 0 && socket != nullptr && call<void*>(BPF_FUNC_tcp_sock, socket) != nullptr;
+}
+
+CW_INLINE __u32 longest_wait(__sk_buff* frame) {
+  return may_hold_lock(frame) != 0 ? kLongestWaitIfLocked : kLongestWait;
 }
 
 CW_INLINE bool waits_for(const Cpu& waiter, __u32 cpu, __u64 now) {
@@ -95,7 +112,8 @@ static long wait_a_moment([[maybe_unused]] __u32 index, Wait* wait) {
   const __u32 owner = current(queue.cpu);
   if (owner == wait->cpu || !is_pending(queue, wait->ticket, now)) return end(kThrough);
   if (wait->has_room != 0 && is_surely_shut(queue, now)) return end(kJoins);
-  if (now > later(current(queue.opens), current(queue.moved_at)) + kLongestWait) return end(kOvertakes);
+  if (now > later(current(queue.opens), current(queue.moved_at)) + wait->patience)
+    return end(wait->cost == kCannotPark ? kOvertakes : kGivesWay);
   const Cpu& other = cpu_at(*wait->state, owner);
   const bool is_cheaper = wait->cost < current(other.waiting) + (wait->cpu < owner ? 1 : 0);
   if (wait->cost == kCannotPark) return is_cheaper && waits_for(other, wait->cpu, now) ? end(kOvertakes) : 0;
@@ -104,8 +122,8 @@ static long wait_a_moment([[maybe_unused]] __u32 index, Wait* wait) {
 
 // Waits for the frame with this ticket, unless its queue is this CPU's. To overtake it is to harm its chain.
 extern "C" __attribute__((noinline)) __u32 await_frame(__u32 number, __u32 ticket, __u32 cost,
-                                                       __u32 has_room) {
-  Wait wait{hold_state(), queue_at(number), ticket, this_cpu(), cost, static_cast<__u16>(has_room)};
+                                                       __u32 patience, __u32 has_room) {
+  Wait wait{hold_state(), queue_at(number), ticket, this_cpu(), cost, patience, has_room};
   if (wait.state == nullptr || wait.queue == nullptr) return kThrough;
   cpu_at(*wait.state, wait.cpu).awaits = {number, ticket};
   set_waiting(cpu_at(*wait.state, wait.cpu), cost);
@@ -123,9 +141,9 @@ CW_INLINE Queue* parked_before(const Queue& queue) {
 }
 
 // Call it if a queue must open now. If that is parked, this CPU waits in its place.
-CW_INLINE void pass_barrier(Queue& queue) {
+CW_INLINE void pass_barrier(Queue& queue, __u32 patience) {
   if (queue.parked == 0) return;
-  await_frame(queue.awaits.queue, queue.awaits.ticket, kCannotPark, 0);
+  await_frame(queue.awaits.queue, queue.awaits.ticket, kCannotPark, patience, 0);
   if (parked_before(queue) != nullptr) note_harm(queue.slot, Obstacle::kOvertaken, read_clock());
   queue.parked = 0;
 }
