@@ -21,7 +21,7 @@ Each is `bench cluster --attach kernel --ledgers 1 --replicas 1 --seconds 8 --se
 | Singles: ns a point, in two pairs | 490; 510 | 465; 450 | 160 |
 
 All quiet runs had over 99% timely coverage. Under this load three of the six typical runs did not (63% old; 90 and 91% new), nor did the first old run of singles (98.6%). Thirteen more new runs of singles gave 350 to 465 ns.
-One new run of singles had five wrong verdicts, which are [not explained](bugs/N5600-wrong-verdicts-once-in-singles.md).
+One new run of singles had five wrong verdicts, which were [later reproduced](bugs/N5600-wrong-verdicts-once-in-singles.md).
 
 With the verifiers' calmer schedule too, and the machine slower still, three more quiet pairs gave 0.040 against 0.025, 0.027 against 0.018, and 0.041 against 0.027. **Two of those new runs covered only 97.9 and 97.3%,** where the old had over 99.3%. We did not find which change costs that. Two typical pairs then covered under 65% with either build.
 

@@ -1,6 +1,6 @@
 # N1686: a connection that leaves a stalled CPU overtakes its held frames after 50 ms
 
-Status: open
+Status: fixed
 
 Class: OTHER
 
@@ -24,10 +24,8 @@ A tc program that spins on the veth behind an `rx` tagger stood in for stolen ti
 
 No run had a `packet_count` once [N1685](N1685-checker-misdates-overtaken-packet.md) was mended. Those that added the spinner's `clsact` under traffic, as the last did, lost 6 to 11 packets, which read `drop`. That fits [F80](F80-first-attach-drops.md).
 
-**Why it is not mended.** The waiting CPU spins in a softirq and serves nobody else, so a longer wait spreads the stall and only moves the limit. To keep a connection on its queue's CPU needs RPS, as in N1480.
+**Fix.** [A stalled CPU is waited out](../waiting-for-another-cpu.md). The lab's part is [N6100](N6100-labs-source-overtakes-itself.md). [N5600](N5600-wrong-verdicts-once-in-singles.md) has the runs.
 
-**Test.** `SlowCpuGatesTest.Open_N1686_*`.
+**Left.** A queue that has not moved for 1 s is taken for broken, and passed. So is one after 50 ms by a local TCP sender at a `tx` point, if the tagger has no queue left to park its frame in. Neither is silent any more: the chain is distrusted, and the log says why.
 
-The same limit ends a sender's wait for a CPU that is emptying a veth's ring ([N2320](N2320-release-on-several-cpus-overflows-ring.md)).
-
-[Parking](../parking-frames.md#what-still-spins) does not change this. It did close one way in which a frame passed held ones with no stall and no distrust, so the full-size run's 66 may have had that third cause.
+**Test.** `SlowCpuGatesTest.N1686_*`.

@@ -214,14 +214,19 @@ TEST_P(GatesTest, AConnectionThatChangesItsCpuKeepsItsOrder) {
 
 class SlowCpuGatesTest : public GatesTest {
  protected:
-  // On this CPU, each of so many filters takes many milliseconds over each frame that `d` receives.
-  static void slow_down(int slow, uint32_t filters = 1) {
+  // On this CPU, each of so many filters takes many milliseconds over each frame that `d` receives. An
+  // emulator would take far longer, but for `most`.
+  static void slow_down(int slow, uint32_t filters = 1, int32_t most = INT32_MAX) {
     std::vector<bpf_insn> steps{{BPF_JMP | BPF_CALL, 0, 0, 0, BPF_FUNC_get_smp_processor_id},
-                                {BPF_JMP | BPF_JNE | BPF_K, 0, 0, 103, slow},
+                                {BPF_JMP | BPF_JNE | BPF_K, 0, 0, 107, slow},
+                                {BPF_JMP | BPF_CALL, 0, 0, 0, BPF_FUNC_ktime_get_ns},
+                                {BPF_ALU64 | BPF_MOV | BPF_X, 7, 0, 0, 0},
                                 {BPF_ALU64 | BPF_MOV | BPF_K, 6, 0, 0, 4000}};
     steps.insert(steps.end(), 100, {BPF_JMP | BPF_CALL, 0, 0, 0, BPF_FUNC_ktime_get_ns});
-    steps.insert(steps.end(), {{BPF_ALU64 | BPF_SUB | BPF_K, 6, 0, 0, 1},
-                               {BPF_JMP | BPF_JNE | BPF_K, 6, 0, -102, 0},
+    steps.insert(steps.end(), {{BPF_ALU64 | BPF_SUB | BPF_X, 0, 7, 0, 0},
+                               {BPF_JMP | BPF_JGT | BPF_K, 0, 0, 2, most},
+                               {BPF_ALU64 | BPF_SUB | BPF_K, 6, 0, 0, 1},
+                               {BPF_JMP | BPF_JNE | BPF_K, 6, 0, -104, 0},
                                {BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, TC_ACT_UNSPEC},
                                {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}});
     const io::Descriptor program = load_other(steps);
@@ -334,7 +339,7 @@ TEST_P(SlowCpuGatesTest, N1686_AConnectionThatLeavesAStalledCpuStaysInOrder) {
   add_bridge_and_cable();
   start({{1, {}}});
   move_to(sched_getcpu());
-  slow_down(sched_getcpu(), 20);
+  slow_down(sched_getcpu(), 20, 10 * kMillisecond);
   watcher->gates()->set_schedule(1, kShut);
   send_until_one_waits();
   move_to(other_cpu());

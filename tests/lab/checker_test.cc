@@ -128,6 +128,30 @@ class CheckerTest : public testing::Test {
   ptrdiff_t late_from_ = kPackets;  // From this verdict on, they are read 4 s later still.
 };
 
+// The source stalled as it sent its last packet, so that may be in the block before.
+TEST_F(CheckerTest, N6101_ARunIsNotOverWhileItsBlocksHoldTooFewPackets) {
+  const Nanos end = verdicts_.back().last_time;
+  truth_.packets.push_back({end - kGap, end + 200 * kMillisecond, truth_.packets[0].connection, kPackets});
+  truth_.through = kForever;
+  Tally tally;
+  ChainChecker checker("web", path_, {}, tally, ids_);
+  checker.add(truth_);
+  for (const Verdict& verdict : verdicts_) checker.add(verdict, verdict.last_time + kSecond);
+  checker.advance(end + 3 * kSecond);
+  EXPECT_FALSE(checker.complete());
+  const Nanos time = end + 100 * kMillisecond;
+  checker.add({.log = 1,
+               .flow = kCallFlow,
+               .block = kPackets / kRoundPackets,
+               .packets = 1,
+               .first_time = time,
+               .last_time = time,
+               .outcome = Outcome::kClean},
+              time + 3 * kSecond);
+  checker.advance(time + 3 * kSecond);
+  EXPECT_TRUE(checker.complete());
+}
+
 TEST_F(CheckerTest, PassesARightRecord) {
   befall(101, Fate::kDropped, 1);
   accuse(101, Kind::kDrop, "firewall>ids");

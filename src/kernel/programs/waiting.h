@@ -88,7 +88,8 @@ CW_INLINE __u64 pause() {
 
 extern "C" __attribute__((noinline)) int may_hold_lock(__sk_buff* frame) {
   bpf_sock* socket = frame->sk;
-  return frame->ingress_ifindex == 0 && socket != nullptr && call<void*>(BPF_FUNC_tcp_sock, socket) != nullptr;
+  return frame->ingress_ifindex == 0 && socket != nullptr &&
+         call<void*>(BPF_FUNC_tcp_sock, socket) != nullptr;
 }
 
 CW_INLINE __u32 longest_wait(__sk_buff* frame) {
@@ -121,8 +122,8 @@ static long wait_a_moment([[maybe_unused]] __u32 index, Wait* wait) {
 }
 
 // Waits for the frame with this ticket, unless its queue is this CPU's. To overtake it is to harm its chain.
-extern "C" __attribute__((noinline)) __u32 await_frame(__u32 number, __u32 ticket, __u32 cost,
-                                                       __u32 patience, __u32 has_room) {
+extern "C" __attribute__((noinline)) __u32 await_frame(__u32 number, __u32 ticket, __u32 cost, __u32 patience,
+                                                       __u32 has_room) {
   Wait wait{hold_state(), queue_at(number), ticket, this_cpu(), cost, patience, has_room};
   if (wait.state == nullptr || wait.queue == nullptr) return kThrough;
   cpu_at(*wait.state, wait.cpu).awaits = {number, ticket};
