@@ -26,6 +26,11 @@ using packet::load;
 constexpr uint16_t kNew = NLM_F_CREATE | NLM_F_EXCL;
 constexpr uint16_t kSortingPriority = 1;
 
+// Each attachment to tcx holds Linux's lock on all interfaces for a grace period, which is tens of
+// milliseconds. An exit that waits for it misses a new port's frames, and the tagger's second program misses
+// none. So that lets the exit ask its few questions and go first.
+constexpr std::chrono::milliseconds kOthersTurn(3);
+
 // The hub tries these in turn, and the first queues are taken most.
 TcFilter filter_for_queue(int hub, size_t index) {
   return {hub, Direction::kTx, 1, static_cast<uint16_t>(kSortingPriority + 1 + index)};
@@ -327,7 +332,8 @@ void HoldQueues::attach_last(int interface) {
   if (attached) {
     attached_.insert(interface);
     tcx.detach(program_.id("hold_received"));
-  } else {
+  } else if (!tcx.has(program_.id("hold_received"))) {
+    std::this_thread::sleep_for(kOthersTurn);
     tcx.attach(program_.function("hold_received"), [](uint32_t /*other*/) { return true; });
   }
 }
