@@ -17,7 +17,7 @@ export CCACHE_NOHASHDIR := 1
 .NOTPARALLEL:
 
 all: configure
-	cmake --build build -j $(JOBS) --target chainwitness chainwitness-lab
+	cmake --build build -j $(JOBS) --target chainwitness chainwitness-lab chainwitness-next
 
 configure:
 	@tools/install-packages build

@@ -19,6 +19,7 @@
 #include "lab/faults/command.h"
 #include "lab/fleet/bench_control.h"
 #include "lab/forward/command.h"
+#include "lab/upgrade/bench_upgrade.h"
 
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   CLI::App app("Traffic, faults, checks and benchmarks for ChainWitness.", "chainwitness-lab");
@@ -49,6 +50,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   cw::fleet::add_bench_control(bench);
   cw::crowd::add_bench_crowd(bench);
   cw::cloud::add_bench_cloud(bench);
+  cw::upgrade::add_bench_upgrade(bench);
   cw::cluster_sim::add_simulate(app);
   return cw::cli::run(app, argc, argv);
 }

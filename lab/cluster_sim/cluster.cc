@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "access/pull_gate.h"
+#include "base/rehearsal.h"
 #include "control/groups.h"
 #include "control/machine.h"
 #include "control/protocol.h"
@@ -78,6 +79,7 @@ Cluster::Cluster(uint64_t seed, const Options& options)
   // It also moves chains by hand, as only a ledger node may.
   sim::Process& front = *world_.find("operator:1");
   front.certify(fleet::identity_of(fleet::node_spec(Role::LEDGER, 99, "operator"), front.wall()));
+  front.install(rehearsal::kNextRelease);  // So that it is heard before and after an upgrade.
   sim::Dice& dice = world_.dice();
   if (dice.chance(0.5)) {
     limits_ = {.message_bytes = 4096,
@@ -89,6 +91,7 @@ Cluster::Cluster(uint64_t seed, const Options& options)
   if (dice.chance(0.5)) tap_sizes_.socket_datagrams = dice.between(5, 200);
   if (dice.chance(options.small_logs ? 1 : 0.2) && !options.spares_taps)
     tap_sizes_.log_bytes = options.small_logs ? dice.between(15'000, 60'000) : dice.between(20'000, 200'000);
+  if (options.kills_only_leaders) tap_sizes_ = {};
 
   const auto add = [&](Role::Role role, int64_t count) {
     for (int number = 0; number < count; ++number) add_node(role, number);
@@ -118,8 +121,13 @@ void Cluster::add_chain(uint32_t index) {
   sim::Dice& dice = world_.dice();
   lab::SimPath::Settings settings =
       draw_traffic(dice, index == 0 || (options_.tries_carriers && dice.chance(0.2)));
+  if (options_.kills_only_leaders) {
+    settings = {.seed = settings.seed,
+                .rate = 400,
+                .tamper = {.attacks = lab::every_attack(), .packets = 0.005, .strays = 0.2}};
+  }
   // The path's reroutes and strays take every function to be there.
-  const bool may_lose_a_function = dice.chance(0.3);
+  const bool may_lose_a_function = dice.chance(0.3) && !options_.kills_only_leaders;
   if (may_lose_a_function) {
     std::erase(settings.tamper.attacks, lab::Attack::kReroute);
     settings.tamper.strays = 0;
@@ -203,12 +211,14 @@ std::shared_ptr<void> Cluster::boot(Node& node) {
 
 std::shared_ptr<void> Cluster::boot_tap(Node& node, const node::Membership& membership) {
   sim::Process& process = *node.process;
-  for (Chain& chain : chains_) chain.path.on_start(process);
+  for (Chain& chain : chains_) {
+    if (!node.handed_over) chain.path.on_start(process);
+  }
   const auto send = [this, &process](const lab::SimTap::Sent& sent) {
     chains_[packet::read_vxlan(sent.datagram).value() - 1].path.on_sent(process, sent);
   };
   const auto on_chain = [this, &node](const pb::Chain& chain) {
-    chains_[chain.id() - 1].path.note_new_log();
+    if (!node.handed_over) chains_[chain.id() - 1].path.note_new_log();
     if (node.spec.role() == Role::TAGGER) chains_[chain.id() - 1].path.set_key(chain.key());
     for (const pb::Function& function : chain.functions()) {
       if (function.witness().node() == node.spec.name())
@@ -216,7 +226,24 @@ std::shared_ptr<void> Cluster::boot_tap(Node& node, const node::Membership& memb
     }
   };
   const auto program = std::make_shared<TapProgram>(process, membership, send, tap_sizes_, on_chain);
+  if (const auto logs = std::exchange(node.handed_over, std::nullopt))
+    program->tap.tap().continue_logs(*logs, chain_ids(), process.now());
   return {program, &program->tap};
+}
+
+std::set<ChainId> Cluster::chain_ids() const {
+  std::set<ChainId> ids;
+  while (ids.size() < chains_.size()) ids.insert(ids.size() + 1);
+  return ids;
+}
+
+void Cluster::reload(Node& node) {
+  if (options_.kills_only_leaders && control::is_tap(node.spec.role())) {
+    tap::Tap& leaving = node.process->program<lab::SimTap>()->tap();
+    leaving.watched_through(node.process->now(), node.process->now());
+    node.handed_over = leaving.save_logs(chain_ids(), node.process->now());
+  }
+  node.process->restart();
 }
 
 std::vector<Cluster::Node*> Cluster::nodes_in(Role::Role role) {

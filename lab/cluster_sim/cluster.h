@@ -20,6 +20,7 @@ class Cluster {
     pb::NodeSpec spec;
     sim::Process* process = nullptr;
     std::string cache;
+    std::optional<std::string> handed_over;  // A tap's logs, during a reload.
   };
 
   struct Chain {
@@ -50,6 +51,9 @@ class Cluster {
   // Sends an operator's command, which may or may not take effect. `done` may be empty.
   void submit(const pb::ControlCommand& command, std::function<void(bool)> done = {});
 
+  // Gives a running node a new process, in no time. With `kills_only_leaders` a tap hands over its logs.
+  void reload(Node& node);
+
   // Null while the node is down.
   static raft::Host* host_of(const Node& ledger);
   // The newest that a running replica has, or null.
@@ -58,6 +62,7 @@ class Cluster {
  private:
   Node& add_node(pb::NodeSpec::Role role, int number);
   void add_chain(uint32_t index);
+  std::set<ChainId> chain_ids() const;
   void found();
   std::shared_ptr<void> boot(Node& node);
   std::shared_ptr<void> boot_tap(Node& node, const node::Membership& membership);

@@ -26,6 +26,8 @@ struct Arguments {
   bool verbose = false;
   bool small_logs = false;
   bool spares_taps = false;
+  bool upgrades = false;
+  bool kills_only_leaders = false;
 };
 
 struct Totals {
@@ -97,7 +99,9 @@ Result<int> run(Arguments arguments) {
       last_words = fmt::format("seed {} crashed\n", seed);
       const Report report = simulate(seed, {.list_verdicts = arguments.verbose,
                                             .small_logs = arguments.small_logs,
-                                            .spares_taps = arguments.spares_taps});
+                                            .spares_taps = arguments.spares_taps,
+                                            .upgrades = arguments.upgrades,
+                                            .kills_only_leaders = arguments.kills_only_leaders});
       lock.lock();
       print(seed, report, arguments.verbose);
       (void)std::fflush(stdout);
@@ -128,6 +132,9 @@ void add_simulate(CLI::App& app) {
                    "Give every tap logs that overrun in a few seconds");
   command.add_flag("--spare-taps", arguments->spares_taps,
                    "Harm no tap, change settings in bursts, and allow no gap");
+  command.add_flag("--upgrade", arguments->upgrades, "Take the nodes to the next edition meanwhile");
+  command.add_flag("--only-leaders", arguments->kills_only_leaders,
+                   "Only kill leaders, and keep every chain busy");
   cli::on_run(command, [arguments] { return run(*arguments); });
 }
 

@@ -14,6 +14,11 @@ using Role = pb::NodeSpec;
 
 Nemesis::Nemesis(Cluster& cluster, Report& report)
     : cluster_(cluster), report_(report), world_(cluster.world()), dice_(cluster.fault_dice()) {
+  if (cluster.options().kills_only_leaders) {
+    faults_ = {&Nemesis::kill_leader};
+    may_open_gaps_ = false;
+    return;
+  }
   if (cluster.options().spares_taps) {
     faults_ = {&Nemesis::isolate, &Nemesis::kill, &Nemesis::pause, &Nemesis::drain, &Nemesis::move_chain};
     faults_.insert(faults_.end(), 3, &Nemesis::change_in_a_burst);
@@ -44,7 +49,8 @@ void Nemesis::rage(Nanos time) {
   end_ = world_.now() + time;
   for (const Node& node : cluster_.nodes()) first_caches_[node.spec.name()] = node.cache;
   take_backups();
-  const Nanos longest_gap = dice_.between(300 * kMillisecond, 3 * kSecond);
+  const Nanos longest_gap =
+      cluster_.options().kills_only_leaders ? 30 * kSecond : dice_.between(300 * kMillisecond, 3 * kSecond);
   for (;;) {
     world_.run_for(std::min(dice_.between(0, longest_gap), end_ - world_.now()));
     if (world_.now() >= end_) break;
@@ -130,6 +136,16 @@ void Nemesis::kill() {
   const Nanos time = duration();
   stop_for(node, time);
   note("kill", fmt::format("{} for {}", node.spec.name(), format_duration(time)));
+}
+
+void Nemesis::kill_leader() {
+  const raft::GroupId group = dice_.below(2);
+  for (Node* ledger : cluster_.nodes_in(Role::LEDGER)) {
+    const raft::Host* host = Cluster::host_of(*ledger);
+    if (host == nullptr || !host->leads(group)) continue;
+    stop_for(*ledger, kSecond);
+    note("kill_leader", fmt::format("{}, of group {}", ledger->spec.name(), group));
+  }
 }
 
 void Nemesis::pause() {

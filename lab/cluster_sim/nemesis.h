@@ -29,6 +29,7 @@ class Nemesis {
   void partition();
   void isolate();
   void kill();
+  void kill_leader();
   void pause();
   void upset_clock();
   void upset_disk();

@@ -61,6 +61,7 @@ void Record::check(const Calm& calm) {
   check_calm(steady.verdicts, audit, calm);
 
   report_.counts["packets"] += audit.packets;
+  report_.counts["packets_timely"] += audit.timely;
   report_.counts["tamperings"] += audit.all_acts().done;
   report_.counts["tamperings_told"] += audit.all_acts().tampered;
   report_.counts["tamperings_named"] += audit.all_acts().exact;

@@ -3,6 +3,7 @@
 #include "base/text.h"
 #include "lab/cluster_sim/nemesis.h"
 #include "lab/cluster_sim/reader.h"
+#include "lab/cluster_sim/rollout.h"
 #include "lab/cluster_sim/write_watch.h"
 #include "verify/limits.h"
 
@@ -19,6 +20,8 @@ constexpr Nanos kCalm = 2 * kSecond;
 // By then the last packet has its verdict, even if it was dropped.
 constexpr Nanos kWindDown = verify::kStallLimit + 2 * kSecond;
 
+constexpr Nanos kCalmRollout = 80 * kSecond;
+
 class Simulation {
  public:
   Simulation(uint64_t seed, const Options& options)
@@ -26,7 +29,8 @@ class Simulation {
         cluster_(seed, options),
         world_(cluster_.world()),
         writes_(world_.network(), report_),
-        nemesis_(cluster_, report_) {
+        nemesis_(cluster_, report_),
+        rollout_(cluster_, report_, seed) {
     std::vector<Record*> all;
     for (const Cluster::Chain& chain : cluster_.chains())
       all.push_back(&records_.emplace_back(chain, report_));
@@ -49,8 +53,10 @@ class Simulation {
   void suffer() {
     for (const Cluster::Node* ledger : cluster_.nodes_in(pb::NodeSpec::LEDGER))
       ledger->process->disk().set_lying(options_.lying_disks);
-    const Nanos storm = cluster_.fault_dice().between(4 * kSecond, 20 * kSecond);
+    const Nanos storm =
+        options_.kills_only_leaders ? kCalmRollout : cluster_.fault_dice().between(4 * kSecond, 20 * kSecond);
     cluster_.send_traffic(storm + kAftermath);
+    if (options_.upgrades) rollout_.begin(storm * 3 / 4);
     nemesis_.rage(storm);
 
     const Nanos end = world_.now();
@@ -63,6 +69,7 @@ class Simulation {
     for (Record::Calm& calm : calms_) calm.logs_overran = cluster_.evictions() > evictions_;
     if (!await_current("at the end")) return;
 
+    if (options_.upgrades) rollout_.check();
     read_all_again();
     writes_.check();
     for (size_t chain = 0; chain < records_.size(); ++chain) records_[chain].check(calms_[chain]);
@@ -98,6 +105,7 @@ class Simulation {
   sim::World& world_;
   WriteWatch writes_;
   Nemesis nemesis_;
+  Rollout rollout_;
 };
 
 }  // namespace

@@ -18,6 +18,11 @@ struct Options {
 
   // No tap has a fault, and settings change in bursts. Only a permission that takes new ties may open a gap.
   bool spares_taps = false;
+
+  // The cluster is upgraded meanwhile (rollout.h). With `kills_only_leaders` no other fault is drawn, every
+  // chain is busy and tampered with, and the rollout takes its time.
+  bool upgrades = false;
+  bool kills_only_leaders = false;
 };
 
 // Runs a whole cluster under traffic, tampering and faults, and checks the promises. A seed always gives the

@@ -5,6 +5,7 @@
 #include "lab/live/cost_meter.h"
 #include "lab/live/founding.h"
 #include "lab/live/linked_queue.h"
+#include "os/files.h"
 
 namespace cw::lab {
 namespace {
@@ -35,6 +36,18 @@ Status write_linked_queues(const Plan& plan, const std::string& host) {
   return {};
 }
 
+fs::path beside_lab(const char* program) {
+  return fs::read_symlink("/proc/self/exe").replace_filename(program);
+}
+
+Status link_program(const fs::path& program, const fs::path& place) {
+  if (Status made = io::make_folders(place.parent_path()); !made) return made;
+  std::error_code error;
+  fs::remove(place, error);
+  fs::create_symlink(program, place, error);
+  return error ? fail(Code::kIo, "cannot make {}: {}", place.string(), error.message()) : Status();
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Testbed>> Testbed::start_local(const Shape& shape, const Workload& workload,
@@ -49,8 +62,8 @@ Result<std::unique_ptr<Testbed>> Testbed::start_local(const Shape& shape, const 
   if (data_dir.empty()) testbed->plan_.settings.data.root = testbed->temporary_.emplace().path();
   if (Status made = found_cluster(testbed->plan_); !made) return made.error();
   if (Status started = testbed->start_nodes(); !started) return started.error();
-  for (const auto* supervisor : {&testbed->product_, &testbed->linked_functions_}) {
-    if (Status ready = (*supervisor)->wait_ready(kStartLimit); !ready) return ready.error();
+  for (const auto& [program, supervisor] : testbed->supervisors_) {
+    if (Status ready = supervisor->wait_ready(kStartLimit); !ready) return ready.error();
   }
   if (Status added = add_remaining_chains(testbed->plan_, lab_now() + kStartLimit); !added)
     return added.error();
@@ -77,22 +90,39 @@ Status Testbed::start_nodes() {
   std::ranges::copy_if(
       plan_.settings.nodes, std::back_inserter(nodes_),
       [address = plan_.node_address(host_)](const auto& node) { return node.host == address; });
-  for (const bool linked : {false, true}) {
-    node::Settings part{.data = plan_.settings.data, .control = plan_.settings.control};
-    std::ranges::copy_if(nodes_, std::back_inserter(part.nodes),
-                         [&](const auto& node) { return is_linked(node) == linked; });
-    const fs::path program =
-        linked ? fs::read_symlink("/proc/self/exe").replace_filename("chainwitness-lab") : "";
+  std::map<fs::path, std::vector<node::NodeSettings>> parts;
+  for (const node::NodeSettings& node : nodes_) parts[program_of(node)].push_back(node);
+  for (const auto& [program, nodes] : parts) {
+    const bool linked = is_linked(nodes.front());
+    if (plan_.shape.runs_servers_apart && !linked) {
+      if (Status placed = link_program(beside_lab("chainwitness"), program); !placed) return placed;
+    }
+    const node::Settings part{.data = plan_.settings.data, .control = plan_.settings.control, .nodes = nodes};
     auto supervisor = node::Supervisor::start(part, {.program = program, .joins_taps = !linked});
     if (!supervisor) return supervisor.error();
-    (linked ? linked_functions_ : product_) = std::move(*supervisor);
+    supervisors_[program] = std::move(*supervisor);
   }
   return {};
 }
 
+fs::path Testbed::program_of(const std::string& server) const {
+  return fs::absolute(plan_.settings.data.root) / "programs" / server / "chainwitness";
+}
+
+fs::path Testbed::program_of(const node::NodeSettings& node) const {
+  if (is_linked(node)) return beside_lab("chainwitness-lab");
+  return plan_.shape.runs_servers_apart ? program_of(node.spec().host()) : beside_lab("chainwitness");
+}
+
 node::Supervisor& Testbed::supervisor(const std::string& node) {
-  return is_linked(*std::ranges::find(nodes_, node, &node::NodeSettings::name)) ? *linked_functions_
-                                                                                : *product_;
+  return *supervisors_.at(program_of(*std::ranges::find(nodes_, node, &node::NodeSettings::name)));
+}
+
+Status Testbed::install(const std::string& server, const fs::path& program) {
+  node::Supervisor& supervisor = *supervisors_.at(program_of(server));
+  Status done = link_program(program, program_of(server));
+  if (done) done = supervisor.reload();
+  return done ? supervisor.wait_ready(kStartLimit) : done;
 }
 
 Costs Testbed::measure(MeasuredTime time, Experiment* experiment) {

@@ -30,6 +30,9 @@ class Testbed {
   // Whichever supervisor runs this node.
   node::Supervisor& supervisor(const std::string& node);
 
+  // If the servers run apart: puts the program in the place of that server's, and reloads it.
+  Status install(const std::string& server, const std::filesystem::path& program);
+
   // What this host's nodes use between two of lab_now()'s times. Blocks until the second.
   Costs measure(MeasuredTime time, Experiment* experiment = nullptr);
 
@@ -44,6 +47,8 @@ class Testbed {
 
   Status start_nodes();
   bool is_linked(const node::NodeSettings& node) const;
+  std::filesystem::path program_of(const node::NodeSettings& node) const;
+  std::filesystem::path program_of(const std::string& server) const;
 
   Plan plan_;
   std::string host_;
@@ -51,8 +56,7 @@ class Testbed {
   std::optional<io::TempFolder> temporary_;
   std::unique_ptr<Network> network_;
   std::vector<node::NodeSettings> nodes_;
-  std::unique_ptr<node::Supervisor> product_;
-  std::unique_ptr<node::Supervisor> linked_functions_;
+  std::map<std::filesystem::path, std::unique_ptr<node::Supervisor>> supervisors_;  // By the program.
 };
 
 }  // namespace cw::lab
