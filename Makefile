@@ -11,7 +11,7 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) * 2 )))
 export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 
-.PHONY: all configure demo promtool check lint format package pilot drill clean fuzz fuzz-programs \
+.PHONY: all configure golden demo promtool check lint format package pilot drill clean fuzz fuzz-programs \
   test test-programs test-most test-hooks test-finds test-unskipped test-package test-kernel \
   sanitize sanitize-programs sanitize-logic sanitize-sockets sanitize-hooks
 .NOTPARALLEL:
@@ -22,6 +22,11 @@ all: configure
 configure:
 	@tools/install-packages build
 	@test -f build/build.ninja || cmake --preset release
+
+# After a change of format that is meant: src/base/README.md.
+golden: configure
+	cmake --build build -j $(JOBS) --target editions_tests
+	CW_WRITE_GOLDEN=1 build/editions_tests
 
 demo: all
 	build/chainwitness-lab demo
