@@ -1,17 +1,17 @@
 # N5701: While a chain is only counted, two kinds of harm by a function get no finding.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
-**Found by.** A developer (a model), by reading the core while mending [N5407](N5407-count-sees-no-envelopes.md). Neither was run.
+**Found by.** A developer (a model), by reading the core while mending [N5407](N5407-count-sees-no-envelopes.md).
 
 | A core tells `modify` if | The count |
 |---|---|
-| A function lowers a TTL steeply, and later ones use up the rest | Compares only the two ends of each hop. It tells a function that alone takes a TTL from over 8 to under 2. |
-| A function that may cut packets spoils the checksum of a piece other than the last | Sees only last pieces. |
+| A function lowers a TTL steeply, and later ones use up the rest | Compared only the two ends of each hop. |
+| A function that may cut packets spoils the checksum of a piece other than the last | Saw only last pieces. |
 
-That time is not vouched for. **It is no limit,** since the tallies have every TTL and health.
+Mending it showed two more. A function that may drop could harm a packet unseen if it held it for 100 ms first, or if it also translates and had a packet inside at the checkpoint.
 
-**Not tried.** A filter of the names that fell steeply in each function, for the exit to look its dead packets up in. A spoilt piece could be an exit that takes no entry.
+**Fix.** The count [follows steep falls, and checks each piece](../counting-through-changes.md#harm). A filter recalls how a held packet came, and the witness rules out an old twin.
 
-**Test.** None yet. `Envelopes.FunctionsCannotKillAPacketInSteps` has the first deed for a core.
+**Test.** `Envelopes.N5701_*`, `HarmedPieces.N5701_*`.

@@ -7,7 +7,14 @@ namespace cw::decide {
 namespace {
 
 constexpr size_t kPrefetchedNames = 12;
+constexpr uint8_t kWeakTtl = 8;
 constexpr size_t kSmallTransit = 1 << 15;  // A larger table shrinks once it is nearly empty.
+
+// Under this a filter has that a packet of that name had that TTL, or was spoilt.
+constexpr uint64_t with_trait(uint64_t name, uint64_t trait) {
+  return (name & Transit::kNameMask) + (trait + 1) * 0xd6e8'feb8'6659'fd93;
+}
+constexpr uint64_t kWasSpoilt = UINT8_MAX + 1;
 
 }  // namespace
 
@@ -25,20 +32,32 @@ void Transit::advance(Nanos now, std::vector<Deeds>& out) {
   if (now >= expired_at_ + kTransitGrain) expire(now, out);
 }
 
-size_t Transit::enter(std::span<const uint64_t> names, Time time, std::span<const uint64_t> states) {
-  assert(states.empty() || states.size() == names.size());
+uint64_t Transit::merged(uint64_t state, uint64_t other) const {
+  return rules_.low_ttl || state == other ? std::max(state, other) : kAnyState;
+}
+
+size_t Transit::enter(const Packets& packets, Time time, const Packets& former) {
+  const std::span names = packets.names;
+  assert(packets.states.empty() || packets.states.size() == names.size());
+  assert(former.names.empty() || former.names.size() == names.size());
   assert(epoch_ > kLongAgo);
   const size_t room = rules_.most_inside - std::min(inside_.size() + listed_copies_, rules_.most_inside);
   last_by_ = std::max(last_by_, millis(time.hi) + 1);
-  Entry entry{millis(time.lo), last_by_};
+  const Millis since = millis(time.lo);
   for (size_t index = 0; index < std::min(room, names.size()); ++index) {
     const uint64_t name = names[index];
-    if (!states.empty()) entry.state = states[index];
+    Entry entry{since, last_by_, packets.state(index)};
+    if (const auto twin = former.names.empty() ? inside_.end() : inside_.find(former.names[index]);
+        twin != inside_.end()) [[unlikely]] {
+      entry.since = std::min(since, twin->second.since);
+      if (twin->second.state != former.state(index))
+        entry.state = twin->second.state = merged(twin->second.state, former.state(index));
+    }
     const auto [oldest, is_new] = inside_.try_emplace(name, entry);
     if (is_new) [[likely]]
       continue;
     oldest->second.since = std::min(oldest->second.since, entry.since);
-    if (oldest->second.state != entry.state) oldest->second.state = kAnyState;
+    oldest->second.state = merged(oldest->second.state, entry.state);
     std::vector<Copies>& copies = copies_[name];
     if (copies.empty() || copies.back().by != entry.by) {
       copies.push_back({entry.by, 0});
@@ -49,9 +68,9 @@ size_t Transit::enter(std::span<const uint64_t> names, Time time, std::span<cons
   if (names.size() <= room) return 0;
   const size_t refused = names.size() - room;
   if (rules_.may_drop) return refused;
-  Unnamed& unnamed = unnamed_.try_emplace(names.back() >> kNoteAt, Unnamed{entry.since}).first->second;
-  unnamed.since = std::min(unnamed.since, entry.since);
-  unnamed.entries.push_back({entry.by, static_cast<uint32_t>(refused)});
+  Unnamed& unnamed = unnamed_.try_emplace(names.back() >> kNoteAt, Unnamed{since}).first->second;
+  unnamed.since = std::min(unnamed.since, since);
+  unnamed.entries.push_back({last_by_, static_cast<uint32_t>(refused)});
   return refused;
 }
 
@@ -82,32 +101,83 @@ bool Transit::take_copy(uint64_t name, Entry& entry) {
   return true;
 }
 
-void Transit::leave(std::span<const uint64_t> names, Time time, bool in_shadow, std::vector<Deeds>& out,
-                    std::span<const uint64_t> states, const Allows& allows) {
-  assert(states.empty() || states.size() == names.size());
+// Returns the state of the entry that it has taken, if one fits.
+[[gnu::always_inline]] inline std::optional<uint64_t> Transit::take(const Packets& packets, size_t index) {
+  const auto oldest = inside_.find(packets.names[index]);
+  if (oldest == inside_.end()) return std::nullopt;
+  const uint64_t entered = oldest->second.state;
+  const uint64_t left = packets.state(index);
+  if (entered != left && entered != kAnyState && !packets.allows(entered, left)) return std::nullopt;
+  if ((left & kPiece) == 0 && !take_copy(packets.names[index], oldest->second)) inside_.erase(oldest);
+  return entered;
+}
+
+void Transit::recall(uint64_t name, uint64_t state) {
+  recalled_.add(name & kNameMask);
+  if (!rules_.low_ttl) return;
+  uint8_t ttl = state == kAnyState ? 0 : ttl_in(state);
+  if (health_in(state) != Health::kHealthy) ttl = std::min(ttl, kWeakTtl);
+  if (ttl <= *rules_.low_ttl) recalled_.add(with_trait(name, ttl));
+  if (state == kAnyState || health_in(state) == Health::kSpoilt) recalled_.add(with_trait(name, kWasSpoilt));
+}
+
+// Nothing unless a recalled packet may have left in that state. It errs only by saying that one was worse.
+std::optional<uint64_t> Transit::recalled_state(uint64_t name, uint64_t left) const {
+  if (!recalled_.may_have(name & kNameMask)) return std::nullopt;
+  if (!rules_.low_ttl) return kAnyState;
+  const Health health = health_in(left);
+  if (health == Health::kHealthy && ttl_in(left) > *rules_.low_ttl) return kAnyState;
+  if (recalled_.may_have(with_trait(name, kWasSpoilt))) return kAnyState;
+  if (health == Health::kSpoilt) return std::nullopt;
+  for (int ttl = 0; ttl <= *rules_.low_ttl; ++ttl) {
+    if (!recalled_.may_have(with_trait(name, ttl))) continue;
+    const Health was = ttl <= kWeakTtl ? Health::kWeak : Health::kHealthy;
+    return is_harm(was, health) ? std::nullopt : std::optional(condition(was, ttl));
+  }
+  return health == Health::kDead ? std::nullopt : std::optional(condition(Health::kHealthy, UINT8_MAX));
+}
+
+void Transit::leave(const Packets& packets, Time time, bool in_shadow, std::vector<Deeds>& out,
+                    const Packets& former, std::span<uint64_t> entered) {
+  const std::span names = packets.names;
+  assert(packets.states.empty() || packets.states.size() == names.size());
+  assert(former.names.empty() || former.names.size() == names.size());
+  assert(entered.empty() || entered.size() == names.size());
   take_unnamed(names.size());
   const size_t first_deeds = out.size();
   const bool recalls = !rules_.may_send && (in_shadow || !recalled_.empty());
+  const bool has_former = !former.names.empty();
   for (size_t index = 0; index < names.size(); ++index) {
     if (recalls && index + kPrefetchedNames < names.size())
       recalled_.prefetch_for(names[index + kPrefetchedNames] & kNameMask);
-    const uint64_t name = names[index] & kNameMask;
-    const uint64_t state = states.empty() ? 0 : states[index];
-    const auto fits = [&](uint64_t entered) {
-      return entered == state || entered == kAnyState || allows(entered, state);
-    };
-    if (const auto oldest = inside_.find(name); oldest != inside_.end() && fits(oldest->second.state)) {
-      if (!take_copy(name, oldest->second)) inside_.erase(oldest);
-      if (recalls && (in_shadow || recalled_.may_have(name))) recalled_.add(name);
-    } else if (const bool is_unentered = (state & kUnentered) != 0;
-               !rules_.may_send && (is_unentered || !recalls || !recalled_.may_have(name))) {
-      const auto note = static_cast<uint8_t>(names[index] >> kNoteAt);
-      const auto same = std::find_if(
-          out.begin() + static_cast<ptrdiff_t>(first_deeds), out.end(),
-          [&](const Deeds& each) { return each.note == note && each.are_unentered == is_unentered; });
-      ++(same != out.end() ? *same : out.emplace_back(Deeds{Kind::kInject, note, 0, time, is_unentered}))
-            .packets;
+    const uint64_t left = packets.state(index);
+    const bool is_unentered = (left & kUnentered) != 0;
+    // The entries by the former key are the older.
+    std::optional<uint64_t> taken = has_former ? take(former, index) : std::nullopt;
+    if (!taken) taken = take(packets, index);
+    std::optional<uint64_t> recalled;
+    if (recalls && (taken || !is_unentered)) {
+      recalled = recalled_state(names[index], left);
+      if (const auto other = has_former ? recalled_state(former.names[index], left) : std::nullopt)
+        recalled = merged(*other, recalled.value_or(*other));
     }
+    if (!entered.empty())
+      entered[index] = taken || recalled ? std::max(taken.value_or(0), recalled.value_or(0)) : kAnyState;
+    if (taken && recalls && (in_shadow || recalled)) recall(names[index], *taken);
+    if (taken || recalled || rules_.may_send) [[likely]]
+      continue;
+    const auto knows = [&](uint64_t name) {
+      return inside_.contains(name) || recalled_.may_have(name & kNameMask);
+    };
+    const bool is_harmed = rules_.low_ttl && health_in(left) >= Health::kDead &&
+                           (knows(names[index]) || (has_former && knows(former.names[index])));
+    if ((left & kPiece) != 0 && !is_harmed) continue;  // Its packet's last piece answers for the rest.
+    const bool is_not_old = is_unentered || (is_harmed && (left & kCameSound) != 0);
+    const auto note = static_cast<uint8_t>(names[index] >> kNoteAt);
+    const auto same = std::find_if(
+        out.begin() + static_cast<ptrdiff_t>(first_deeds), out.end(),
+        [&](const Deeds& each) { return each.note == note && each.are_unentered == is_not_old; });
+    ++(same != out.end() ? *same : out.emplace_back(Deeds{Kind::kInject, note, 0, time, is_not_old})).packets;
   }
 }
 
@@ -121,11 +191,8 @@ void Transit::expire(Nanos now, std::vector<Deeds>& out) {
   boost::unordered::erase_if(inside_, [&](auto& each) {
     auto& [name, entry] = each;
     while (entry.by < due) {
-      if (rules_.may_drop) {
-        recall(name);
-      } else {
-        ++overdue[{entry.by, entry.since, name >> kNoteAt}];
-      }
+      if (rules_.may_drop || rules_.has_had_may_drop) recall(name, entry.state);
+      if (!rules_.may_drop) ++overdue[{entry.by, entry.since, name >> kNoteAt}];
       if (!take_copy(name, entry)) return true;
     }
     return false;

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "base/health.h"
 #include "base/recent_names.h"
 #include "base/verdict.h"
 
@@ -35,6 +36,10 @@ class Transit {
     bool may_drop = false;
     bool may_send = false;
     size_t most_inside = kMostInside;
+    bool has_had_may_drop = false;  // It recalls what it tells as dropped.
+
+    // Its states are all condition()s. It recalls the TTLs up to this with the names.
+    std::optional<uint8_t> low_ttl;
   };
 
   struct Time {
@@ -55,9 +60,31 @@ class Transit {
   // In an exit's state: it is known to be none that the hop has held for long, whatever is recalled.
   static constexpr uint64_t kUnentered = uint64_t{1} << 62;
 
-  // A packet may have a state, which is the caller's but for its top two bits. An exit takes an entry in
-  // another state only if this says so. Copies that are inside together in different states fit any exit.
-  using Allows = std::function<bool(uint64_t entered, uint64_t left)>;
+  // In an exit's state: it is a piece of a packet, and not the last. It takes no entry, but must fit it.
+  static constexpr uint64_t kPiece = uint64_t{1} << 61;
+
+  // In an exit's state: it is known that no old packet of its name entered in so bad a state.
+  static constexpr uint64_t kCameSound = uint64_t{1} << 60;
+
+  // The state of copies that are inside a link together in different states. It fits any exit.
+  static constexpr uint64_t kAnyState = uint64_t{1} << 63;
+
+  // A state inside a function. Copies that are inside together have the worst.
+  static constexpr uint64_t condition(Health health, uint8_t ttl) {
+    return uint64_t{static_cast<uint8_t>(health)} << 8 | (UINT8_MAX - ttl);
+  }
+  static constexpr Health health_in(uint64_t condition) { return static_cast<Health>(condition >> 8 & 3); }
+  static constexpr uint8_t ttl_in(uint64_t condition) { return UINT8_MAX - (condition & UINT8_MAX); }
+
+  // Packets by one key. Each may have a state, which is the caller's but for its top four bits.
+  struct Packets {
+    uint64_t state(size_t index) const { return states.empty() ? 0 : states[index]; }
+
+    std::span<const uint64_t> names;
+    std::span<const uint64_t> states;
+    std::function<bool(uint64_t entered, uint64_t left)>
+        allows;  // An exit to take an entry in another state.
+  };
 
   explicit Transit(const Rules& rules) : rules_(rules), recalled_(rules.kept, rules.most_inside) {}
 
@@ -67,23 +94,27 @@ class Transit {
   // They all have one note. Returns how many it had no room to name, whose exits the caller must excuse.
   // Their drops are told by number: each exit from the hop is taken for the oldest of them, whatever else it
   // takes.
-  size_t enter(std::span<const uint64_t> names, Time time, std::span<const uint64_t> states = {});
+  //
+  // After a new key, `former` has the same packets by the key under which their copies may be inside.
+  size_t enter(const Packets& packets, Time time, const Packets& former = {});
 
   // In a shadow, an exit may be an unlogged packet that takes its twin's entry. The twin then finds none, or
   // takes the next one's. So such a name is recalled, and is no injection for as long as it keeps coming.
-  void leave(std::span<const uint64_t> names, Time time, bool in_shadow, std::vector<Deeds>& out,
-             std::span<const uint64_t> states = {}, const Allows& allows = {});
+  //
+  // `entered`, if given, gets the worst state in which each may have entered, or kAnyState if that is
+  // unknown. Of the states that a function has recalled it knows only the TTL, and gives one above `low_ttl`
+  // as 255.
+  void leave(const Packets& packets, Time time, bool in_shadow, std::vector<Deeds>& out,
+             const Packets& former = {}, std::span<uint64_t> entered = {});
 
-  // A packet that entered before the logs began, and may yet leave.
-  void recall(uint64_t name) { recalled_.add(name & kNameMask); }
+  // A packet that may yet leave. If it entered before the logs began, its state is unknown.
+  void recall(uint64_t name, uint64_t state = kAnyState);
 
   // How many have been inside since that time, and may yet be told as drops.
   int64_t owed_since(Nanos time) const;
 
  private:
   using Millis = int32_t;  // From `epoch_`.
-
-  static constexpr uint64_t kAnyState = uint64_t{1} << 63;
 
   struct ByName {
     size_t operator()(uint64_t name) const { return name & kNameMask; }
@@ -111,6 +142,9 @@ class Transit {
     std::deque<Copies> entries;
   };
 
+  uint64_t merged(uint64_t state, uint64_t other) const;
+  std::optional<uint64_t> take(const Packets& packets, size_t index);
+  std::optional<uint64_t> recalled_state(uint64_t name, uint64_t left) const;
   void take_unnamed(size_t exits);
   Millis millis(Nanos time) const;
   Nanos nanos(Millis time) const { return epoch_ + time * kMillisecond; }

@@ -49,7 +49,7 @@ void Log::continue_from(const LogStart& start) {
   start_.log = start.log;
   start_.settings_version = start.settings_version;
   start_.instances_version = std::max(start_.instances_version, start.instances_version);
-  start_.since = start.since;
+  quiet_since_ = start_.since = start.since;
   start_.blocks = start.blocks;
   first_run_ = first_detailed_ = start.run;
 }
@@ -83,7 +83,9 @@ void Log::store(const Run& run, Nanos first, Nanos last, const PackedPackets& pa
   const std::optional<Round>& round = run.manifest.round;
   const uint64_t blocks = round ? round->first_number + round->blocks.size() + round->pool.has_value()
                                 : start_at(open_run()).blocks;
+  const Nanos last_packet = std::max(quiet_since(open_run()), run.count > 0 ? last : kLongAgo);
   Stored& kept = runs_.emplace_back();
+  kept.last_packet = last_packet;
   kept.blocks = blocks;
   kept.first = first;
   kept.last = last;
@@ -194,6 +196,7 @@ void Log::evict_run() {
   summary_bytes_ -= run.summary_bytes();
   owner_.shrank(0, run.summary_bytes());
   start_.since = std::max(start_.since, run.last);
+  quiet_since_ = run.last_packet;
   start_.blocks = run.blocks;
   runs_.pop_front();
   first_detailed_ = std::max(first_detailed_, ++first_run_);

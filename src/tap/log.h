@@ -90,7 +90,10 @@ class alignas(kCacheLine) Log {
   void finish();
 
   // No packet is missing between the end of the log that had this key before, and this one.
-  void set_seamless() { seamless_ = true; }
+  void set_seamless(const Log* before = nullptr) {
+    seamless_ = true;
+    if (before != nullptr) quiet_since_ = std::min(quiet_since_, before->quiet_since(before->open_run()));
+  }
   bool is_seamless() const { return seamless_; }
 
   void set_instances_version(uint32_t version);  // If it is news, readers get a LogStart again.
@@ -112,6 +115,10 @@ class alignas(kCacheLine) Log {
 
   // These need oldest_run() <= run, and run < open_run() (or equal, for start_at).
   LogStart start_at(uint64_t run) const;
+  Nanos quiet_since(
+      uint64_t run) const {  // The earliest LogStart::since that would be true. Also for open_run().
+    return run == first_run_ ? quiet_since_ : stored(run - 1).last_packet;
+  }
   Run read(uint64_t run) const;
   Run read_live(uint64_t run) const;  // With a tagger's Run::contents.
   Tally tally(uint64_t run, Tallying wanted) const {
@@ -131,6 +138,7 @@ class alignas(kCacheLine) Log {
   struct Stored {
     Nanos first = 0;  // Exact, where the summary's may be rounded.
     Nanos last = 0;
+    Nanos last_packet = 0;  // Of this run or an earlier one.
     Sum sum = 0;
     uint64_t blocks = 0;  // Closed by its end.
     std::string summary;  // A host's shares follow the run.
@@ -173,6 +181,7 @@ class alignas(kCacheLine) Log {
   Logs& owner_;
   LogKey key_;
   LogStart start_;  // Its `since` and `blocks` are those of `first_run_`.
+  Nanos quiet_since_ = start_.since;
   Settle settle_;
   uint64_t reader_ = 0;
   uint32_t link_talk_ = 0;

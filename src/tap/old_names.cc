@@ -121,6 +121,7 @@ void OldNames::look(Nanos time) {
     }
   }
   names_.advance(now_);
+  frail_.advance(now_);
 }
 
 }  // namespace cw::tap

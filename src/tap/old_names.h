@@ -3,6 +3,7 @@
 #include "base/recent_names.h"
 #include "packet/digester.h"
 #include "permit/marks.h"
+#include "tap/frail_names.h"
 #include "tap/lapse_log.h"
 
 namespace cw::tap {
@@ -45,6 +46,20 @@ class OldNames {
   // The same for an exit that found no recent entry. Returns whether it may be an old packet.
   bool may_be_old(Digest entered, const packet::Digested& left, Nanos time);
 
+  // Every entry that FrailNames::is_frail() must come here.
+  void add_frail(const packet::Digested& packet, Nanos time) {
+    look(time);
+    frail_.enter(packet);
+  }
+
+  // For a frail exit. Whether it is sure that each packet of that name came in far better state.
+  bool came_sound(Digest entered, const packet::Digested& left, Nanos time) {
+    look(time);
+    return slice_of(left) < sure_ && missed_.empty() && !parted_.has(left.tag) &&
+           !frail_.may_explain(entered, left) &&
+           (now_ > formers_until_ || (left.has_former && !frail_.may_explain(left.former.digest, left)));
+  }
+
  private:
   static constexpr Nanos kKept = 34 * kSecond;  // Longer than a verifier recalls a blocked packet.
   static constexpr Nanos kKeptWithoutDrops = 4 * kSecond;
@@ -84,6 +99,7 @@ class OldNames {
   Nanos now_ = kLongAgo;
   Nanos formers_until_ = kLongAgo;
   RecentNames names_{kKept, kMostWords};
+  FrailNames frail_{kKept};
   Nanos stalled_;
 
   Nanos recorded_until_ = kLongAgo;

@@ -55,7 +55,7 @@ std::vector<Detail> PackedPackets::details() const {
   std::vector<Detail> details;
   details.reserve(size());
   for (size_t i = 0; i < size(); ++i) details.push_back({sighting(i), connection(i)});
-  for (size_t i = 0; i < size() && formers_.size() == size(); ++i) details[i].former = formers_[i];
+  for (size_t i = 0; i < formers().size(); ++i) details[i].former = formers_[i];
   return details;
 }
 

@@ -38,13 +38,14 @@
 // which the first answer of a session has. With bit 5 each news is followed by a `var`: how far short of
 // 1,600 bytes the longest datagram is that an inline tap's links take. The verifier gives the chain's least
 // to its taggers. With bit 3 each news is then followed by `[tally]`. A subscription asks for tallies with a
-// `tallying` of marks + 1.
+// `tallying` of marks + 1, and then var (most names * 2 + by the former key too).
 //
-//   tally      = u8 (0 plain, 1 evicted, 2 tied), var aliases, [var packets, ago first, ago last],
+//   tally      = u8 (1 evicted, 2 tied, 4 twice: by the former key too), var aliases, [var packets, ago
+//   first, ago last],
 //                and unless evicted: name for each packet, alike until all are covered,
 //                [u56 header, u56 as on a routed link], ties?
 //   name       = u56 digest, u8 marks
-//   alike      = var (packets * 8 + unentered * 4 + health), var (envelope xor the last one)
+//   alike      = var (packets * 16 + harmed * 8 + unentered * 4 + health), var (envelope xor the last one)
 //
 // News:
 // News is sorted by key, and coded against the news before it; the first, against chain 0 and function 0.
@@ -346,7 +347,7 @@ std::string encode(const Pull& pull) {
     out.varint(position.settings_version + 1U);
     const std::optional<Tallying>& tallying = position.tallying;
     out.varint(tallying ? tallying->marks + 1 : 0);
-    if (tallying) out.varint(tallying->most);
+    if (tallying) out.varint(uint64_t{tallying->most} * 2 + (tallying->formers ? 1 : 0));
   });
   write_list(out, pull.release, [&](const Release& position) { write_position(out, position); });
   write_list(out, pull.questions, [&](const Question& question) { write_question(out, question); });
@@ -383,8 +384,8 @@ Result<Pull> decode_pull(std::string_view bytes) {
     position.settings_version = in.varint() - 1;
     const uint64_t tallying = in.varint();
     if (tallying > uint64_t{2} * kBackMark) in.fail();
-    if (tallying != 0)
-      position.tallying = {static_cast<Marks>(tallying - 1), static_cast<uint32_t>(in.varint())};
+    if (const uint64_t most = tallying != 0 ? in.varint() : 0; tallying != 0)
+      position.tallying = {static_cast<Marks>(tallying - 1), static_cast<uint32_t>(most / 2), most % 2 == 1};
     if (tallying != 0 && position.tallying->most == 0) in.fail();
     return position;
   });

@@ -230,6 +230,8 @@ PullService::Reading PullService::begin_reading(Cursor& cursor, const PullAnswer
   if (follows_end && in_log) {
     reading.news.start->follows_end = true;
     reading.news.start->continues = log->is_seamless();
+  } else if (reading.news.start && cursor.tallying) {
+    reading.news.start->since = log->quiet_since(cursor.run);  // A count must excuse all that came before.
   }
   cursor.started = true;
   return reading;

@@ -48,6 +48,8 @@ constexpr uint64_t mac_term(const auto& packet) {
 // The few bits of a run's last digest by which a verifier finds where the run ends.
 constexpr uint32_t marker_of(Digest digest) { return digest >> 32; }
 
+constexpr Digest as_harmed(Digest digest) { return ~digest & kDigestMask; }  // See Run::unentered.
+
 // A log's id is random but for its last bit, by which a tagger or exit says that the chain had an earlier
 // log.
 constexpr bool follows_another(LogId log) { return (log & 1) != 0; }
@@ -181,6 +183,7 @@ struct Run {
   std::vector<Sighting> sightings;   // Exit only.
 
   // Witness, kOut only, rising. These left a function that may drop, and are surely none that it had held.
+  // It also has as_harmed() of those that left spoilt or low in TTL, and surely entered in far better state.
   std::vector<Digest> unentered;
 
   bool operator==(const Run&) const = default;

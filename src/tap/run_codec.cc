@@ -365,7 +365,7 @@ void write_unentered(Writer& out, const std::vector<Digest>& packets) {
 }
 
 std::vector<Digest> read_unentered(Reader& in, uint32_t run_count) {
-  std::vector<Digest> packets(read_length(in, run_count));
+  std::vector<Digest> packets(read_length(in, 2 * run_count));
   for (Digest& packet : packets) packet = in.fixed(kDigestBytes);
   if (!std::ranges::is_sorted(packets)) in.fail();
   return packets;

@@ -11,11 +11,13 @@ namespace {
 constexpr Nanos kOldestTally = Nanos{1} << 57;
 constexpr Nanos kNewestTally = 60 * kSecond;  // A tap goes on logging while it answers.
 
-enum TallyFlag : uint8_t { kIsEvicted = 1, kIsTied = 2 };
+enum TallyFlag : uint8_t { kIsEvicted = 1, kIsTied = 2, kHasFormer = 4 };
 
-void write_envelopes(Writer& out, const Tally& tally) {
+// Of a Tally or its Former.
+void write_packets(Writer& out, const auto& tally) {
+  out.raw(tally.names.data(), tally.names.size() * sizeof(uint64_t));
   for (Envelope last = 0; const Tally::Alike& alike : tally.envelopes) {
-    out.varint(uint64_t{alike.packets} << 3 | (alike.is_unentered ? 4 : 0) |
+    out.varint(uint64_t{alike.packets} << 4 | (alike.is_harmed ? 8 : 0) | (alike.is_unentered ? 4 : 0) |
                static_cast<uint8_t>(alike.health));
     out.varint(alike.envelope ^ std::exchange(last, alike.envelope));
   }
@@ -26,15 +28,18 @@ void write_envelopes(Writer& out, const Tally& tally) {
   }
 }
 
-void read_envelopes(Reader& in, Tally& tally) {
+void read_packets(Reader& in, size_t count, auto& tally) {
+  if (count * sizeof(uint64_t) > in.left()) return in.fail();
+  tally.names.resize(count);
+  in.raw(tally.names.data(), count * sizeof(uint64_t));
   Envelope last = 0;
   for (size_t left = tally.names.size(); left > 0 && in.ok();) {
     const uint64_t head = in.varint();
-    const uint64_t packets = head >> 3;
+    const uint64_t packets = head >> 4;
     last ^= in.varint();
     if (packets == 0 || packets > left || last >> 8 * kEnvelopeBytes != 0) return in.fail();
-    tally.envelopes.push_back(
-        {static_cast<uint32_t>(packets), static_cast<Health>(head & 3), (head & 4) != 0, last});
+    tally.envelopes.push_back({static_cast<uint32_t>(packets), static_cast<Health>(head & 3), (head & 4) != 0,
+                               last, (head & 8) != 0});
     left -= packets;
   }
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
@@ -43,6 +48,28 @@ void read_envelopes(Reader& in, Tally& tally) {
       return in.fail();
     tally.routed.push_back(header);
   }
+}
+
+Tally::Alike alike_of(const Run& run, const Sighting& packet, Envelope envelope) {
+  return {1, packet.health, std::ranges::binary_search(run.unentered, packet.digest), envelope,
+          std::ranges::binary_search(run.unentered, as_harmed(packet.digest))};
+}
+
+Tally::Former former_of(const Run& run, const PackedPackets& packets) {
+  Tally::Former former;
+  for (size_t index = 0; const KeyedName& name : packets.formers()) {
+    const Sighting own = packets.sighting(index);
+    former.names.push_back(name.digest | (packets.is_ip(index++) ? 0 : Tally::Former::kIsNotIp));
+    alike_of(run, own, name.envelope).add_to(former.envelopes);
+    const auto header =
+        std::ranges::lower_bound(run.routed, own.envelope & kHeaderMask, {}, &RoutedHeader::plain);
+    if (header != run.routed.end() && header->plain == (own.envelope & kHeaderMask))
+      former.routed.push_back({name.envelope & kHeaderMask, header->former});
+  }
+  std::ranges::sort(former.routed, {}, &RoutedHeader::plain);
+  former.routed.erase(std::ranges::unique(former.routed, {}, &RoutedHeader::plain).begin(),
+                      former.routed.end());
+  return former;
 }
 
 }  // namespace
@@ -54,6 +81,7 @@ Tally Tally::of(Run run, const PackedPackets& packets, Tallying wanted) {
     return tally;
   }
   tally.ties = std::move(run.ties);
+  if (wanted.formers) tally.former = former_of(run, packets);
   for (const RoutedHeader& header : run.routed) tally.routed.push_back({header.plain, header.routed});
   tally.names.resize(packets.size());
   Stretch open{0, packets.first_time(), packets.first_time()};
@@ -64,15 +92,16 @@ Tally Tally::of(Run run, const PackedPackets& packets, Tallying wanted) {
     ++open.packets;
     open.last = packet.time;
     tally.names[index] = packet.digest | (packet.envelope >> Steering::kMarksAt & wanted.marks) << kMarksAt;
-    Alike{1, packet.health, std::ranges::binary_search(run.unentered, packet.digest), packet.envelope}.add_to(
-        tally.envelopes);
+    alike_of(run, packet, packet.envelope).add_to(tally.envelopes);
   }
   tally.stretches.push_back(open);
   return tally;
 }
 
 void write_tally(Writer& out, const Tally& tally, Nanos now) {
-  out.fixed((tally.is_evicted() ? kIsEvicted : 0) | (tally.ties.empty() ? 0 : kIsTied), 1);
+  out.fixed((tally.is_evicted() ? kIsEvicted : 0) | (tally.ties.empty() ? 0 : kIsTied) |
+                (tally.former.names.empty() ? 0 : kHasFormer),
+            1);
   out.varint(tally.aliases);
   out.varint(tally.stretches.size());
   for (const Tally::Stretch& stretch : tally.stretches) {
@@ -80,8 +109,8 @@ void write_tally(Writer& out, const Tally& tally, Nanos now) {
     out.zigzag(wrapping_sub(now, stretch.first));
     out.zigzag(wrapping_sub(now, stretch.last));
   }
-  out.raw(tally.names.data(), tally.names.size() * sizeof(uint64_t));
-  if (!tally.is_evicted()) write_envelopes(out, tally);
+  if (!tally.is_evicted()) write_packets(out, tally);
+  if (!tally.former.names.empty()) write_packets(out, tally.former);
   if (!tally.ties.empty()) tally.ties.write(out);
 }
 
@@ -102,14 +131,13 @@ Tally read_tally(Reader& in, Nanos now) {
       in.fail();
     tally.stretches.push_back(stretch);
   }
-  if (tally.stretches.empty() || flags > kIsTied || (flags == kIsEvicted && tally.stretches.size() > 1) ||
-      (flags != kIsEvicted && packets * sizeof(uint64_t) > in.left()))
+  if (tally.stretches.empty() ||
+      (flags == kIsEvicted ? tally.stretches.size() > 1 : (flags & ~(kIsTied | kHasFormer)) != 0))
     in.fail();
   if (!in.ok() || flags == kIsEvicted) return tally;
-  tally.names.resize(packets);
-  in.raw(tally.names.data(), packets * sizeof(uint64_t));
-  read_envelopes(in, tally);
-  if (flags == kIsTied) tally.ties = Ties::read(in, packets, kMaxListed);
+  read_packets(in, packets, tally);
+  if ((flags & kHasFormer) != 0) read_packets(in, packets, tally.former);
+  if ((flags & kIsTied) != 0) tally.ties = Ties::read(in, packets, kMaxListed);
   return tally;
 }
 

@@ -14,6 +14,7 @@ namespace cw::tap {
 struct Tallying {
   Marks marks = 0;             // Those of each packet's (tap/steering.h) that it needs.
   uint32_t most = UINT32_MAX;  // Names in one answer, but for the run that passes it.
+  bool formers = false;        // Also by the key before, where the tap has that.
 
   bool operator==(const Tallying&) const = default;
 };
@@ -36,7 +37,7 @@ struct Tally {
   struct Alike {
     void add_to(std::vector<Alike>& list) const {
       if (list.empty() || list.back().envelope != envelope || list.back().health != health ||
-          list.back().is_unentered != is_unentered)
+          list.back().is_unentered != is_unentered || list.back().is_harmed != is_harmed)
         return list.push_back(*this);
       list.back().packets += packets;
     }
@@ -45,8 +46,20 @@ struct Tally {
     Health health = Health::kHealthy;
     bool is_unentered = false;  // As in the run.
     Envelope envelope = 0;
+    bool is_harmed = false;  // Likewise.
 
     bool operator==(const Alike&) const = default;
+  };
+
+  // The same packets by the key before.
+  struct Former {
+    static constexpr uint64_t kIsNotIp = uint64_t{1} << kMarksAt;
+
+    std::vector<uint64_t> names;  // With that flag in place of the marks.
+    std::vector<Alike> envelopes;
+    std::vector<RoutedHeader> routed;
+
+    bool operator==(const Former&) const = default;
   };
 
   // `packets` are the run's, or none if the tap has let them go.
@@ -54,7 +67,8 @@ struct Tally {
 
   bool is_evicted() const { return names.empty() && stretches.front().packets > 0; }
   size_t weight() const {
-    return 1 + names.size() + stretches.size() + envelopes.size() + 2 * (ties.size() + routed.size());
+    return 1 + names.size() + stretches.size() + envelopes.size() + 2 * (ties.size() + routed.size()) +
+           former.names.size() + former.envelopes.size() + 2 * former.routed.size();
   }
 
   std::vector<Stretch> stretches;    // At least one. An empty or evicted run has just one, of any length.
@@ -63,6 +77,7 @@ struct Tally {
   std::vector<RoutedHeader> routed;  // As in the run, without the former ones.
   uint32_t aliases = 0;              // A tap above may have logged so many with other digests.
   Ties ties;
+  Former former;  // Empty unless it is wanted, and the tap has it for every packet.
 
   bool operator==(const Tally&) const = default;
 };

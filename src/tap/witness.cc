@@ -141,6 +141,8 @@ void Witness::enter(Bytes frame, const packet::Digested& packet, Nanos time, Nan
     known_.flags->enter(packet.digest, flags, time);
   if (packet.has_former && old_names_) [[unlikely]]
     old_names_->rename(packet);
+  if (old_names_ && FrailNames::is_frail(packet, settings_.low_ttl + kMostRouters)) [[unlikely]]
+    old_names_->add_frail(packet, time);
   if (lister_) return lister_->enter(packet, family, time);
   ++inside_;
   inside_sum_ += packet.digest;
@@ -156,6 +158,8 @@ void Witness::leave(Bytes frame, const packet::Digested& packet, Nanos time, uin
     leave_with_care(frame, packet, time, flags);
   } else {
     tick_off(packet.digest, packet, time);
+    if (FrailNames::is_frail(packet, settings_.low_ttl)) [[unlikely]]
+      list_if_harmed({.entered = {packet.digest}}, packet, time);
   }
   known_.has_passed = true;
   if (!lister_) return;
@@ -189,6 +193,7 @@ void Witness::leave_with_care(Bytes frame, const packet::Digested& packet, Nanos
       !old_names_->may_be_old(packet.digest, packet, time))
     out_.mark_unentered(packet.digest);
   for (const Edit& edit : tied.edits) out_.tie(edit);
+  if (!tied.is_unknown && !is_forgotten) list_if_harmed(tied, packet, time);
   const bool may_retag = (allowed & kRetag) != 0;
   if (!keeps_vlans(frame, packet.tag, may_retag, tied, time) || !(may_retag || keeps_flags(flags, tied)) ||
       tied.untied > 0)
@@ -276,6 +281,16 @@ void Witness::tick_off(Digest entered, const packet::Digested& left, Nanos time,
     inside_ = inside_sum_ = 0;
     suspect(time);
   }
+}
+
+void Witness::list_if_harmed(const Tied& tied, const packet::Digested& left, Nanos time) {
+  if (!old_names_ || !FrailNames::is_frail(left, settings_.low_ttl)) return;
+  const auto came_sound = [&](Digest entered) { return old_names_->came_sound(entered, left, time); };
+  const auto is_sound = [&](const Edit& edit) {
+    return edit.kind != TieKind::kPiece || came_sound(edit.rest.digest);
+  };
+  if (std::ranges::all_of(tied.entered, came_sound) && std::ranges::all_of(tied.edits, is_sound))
+    out_.mark_unentered(as_harmed(left.digest));
 }
 
 // What the witness missed on its way in is nothing new, and ties would only add to its overload.

@@ -32,7 +32,8 @@ class Witness {
     bool watches = false;  // What the tap misses reaches the function all the same.
     std::optional<Key> former_key;
     bool has_field_code = false;  // Names depend on that as on the key.
-    size_t print = 0;  // Of the other settings that say which packets the leg logs, and by what names.
+    size_t print = 0;     // Of the other settings that say which packets the leg logs, and by what names.
+    uint8_t low_ttl = 0;  // A packet that leaves with more cannot die further down, but by a steep fall.
   };
 
   // What is known of the packets inside the function. Its legs share this, since an answer to a packet may
@@ -114,6 +115,7 @@ class Witness {
   void tie_to_unselected(Bytes frame, const packet::Digested& packet, Tied& tied, Nanos time) const;
   void weigh_trailer(Bytes frame, Permissions allowed, Tied& tied, Nanos time);
   void tick_off(Digest entered, const packet::Digested& left, Nanos time, bool is_untied = false);
+  void list_if_harmed(const Tied& tied, const packet::Digested& left, Nanos time);
   void suspect(Nanos time);
 
   Log& in_;

@@ -20,6 +20,14 @@ size_t print_of(const pb::Chain& settings, const Leg& leg) {
   return std::hash<std::string>()(text);
 }
 
+// Each later leg may lower a TTL so much, and so may each routed link.
+uint8_t low_ttl_of(const pb::Chain& settings, size_t leg) {
+  size_t hops = legs_of(settings).size() - leg - 1;
+  for (int stage = 1; stage <= exit_stage(settings); ++stage)
+    hops += !is_routed_to(settings, stage) ? 0 : has_way_back(settings) ? 2 : 1;
+  return std::min<size_t>(1 + kMostRouters * hops, UINT8_MAX);
+}
+
 }  // namespace
 
 struct WitnessTap::WitnessChain : Chain {
@@ -65,7 +73,7 @@ std::unique_ptr<Tap::Chain> WitnessTap::begin(const pb::Chain& settings, const K
       own.push_back({settings.id(), settings.version(), index, leg.may_drop, leg.may_send,
                      permissions_of(function), key, had_a_log(settings) || watches, watches,
                      former ? std::optional(*former) : std::nullopt, rewrites_fields(settings),
-                     print_of(settings, leg)});
+                     print_of(settings, leg), low_ttl_of(settings, index)});
     }
     ++index;
   }

@@ -113,8 +113,8 @@ bool ChainList::add(std::vector<Verdict> verdicts, ChainVerifier& verifier, cons
   return moved;
 }
 
-void ChainList::add_count(std::optional<Verdict> verdict, std::vector<Counted> counted, ToldDrops told_drops,
-                          Nanos decided) {
+void ChainList::add_count(std::optional<Verdict> verdict, std::vector<Counted> counted,
+                          std::span<const Counted> continuing, ToldDrops told_drops, Nanos decided) {
   assert(mark_.log != 0 && !skipping_);
   std::vector<Verdict> verdicts;
   if (verdict) {
@@ -123,6 +123,7 @@ void ChainList::add_count(std::optional<Verdict> verdict, std::vector<Counted> c
     verdicts.push_back(std::move(*verdict));
   }
   checkpoint_.counted = std::move(counted);
+  for (const Counted& each : continuing) checkpoint_.place.move_on(each.source, each.log, each.run);
   checkpoint_.told_drops = std::move(told_drops);
   checkpoint_.clocks = clocks_;
   outbox_.add({std::move(verdicts), mark_, checkpoint_, decided});

@@ -25,8 +25,8 @@ class ChainList {
   bool add(std::vector<Verdict> verdicts, ChainVerifier& verifier, const Progress& progress);
 
   // Saves a CoarseVerifier's report. It names the verdict, which is a stray. The mark must have a log.
-  void add_count(std::optional<Verdict> verdict, std::vector<Counted> counted, ToldDrops told_drops,
-                 Nanos decided);
+  void add_count(std::optional<Verdict> verdict, std::vector<Counted> counted,
+                 std::span<const Counted> continuing, ToldDrops told_drops, Nanos decided);
 
   // Saves Mark::wasted_seconds, if it has changed and the ledger is keeping up.
   void set_wasted(uint32_t seconds, Nanos decided);

@@ -49,6 +49,7 @@
 // - and unless only cursors: how many runs on, and at which sighting, the core goes on; its present on the
 //   tap's clock, less that of the point before; the error | milliseconds
 // - unless only cursors: the core's place for the tagger's first packet, and from format 7 how many runs
+// (doubled; or else twice a run plus 1, and its earlier log)
 //   earlier a count begins | Format 5 has one time in place of the next two rows. Unless that is 0, its core
 //   is not used.
 // - likewise, for each point that has either: its number from 1; the later log that the core is in, or 0; a

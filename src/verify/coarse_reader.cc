@@ -26,8 +26,10 @@ CoarseReader::CoarseReader(Runtime& runtime, const recover::Span& span, ChainFee
       verifier_(span, list.checkpoint(), options_.bytes / 2),
       most_waiting_(
           std::clamp<size_t>(options_.bytes / 2 / feeds.size() / kBytesAName, 1, kMostNamesWaiting)) {
+  if (options_.path_ends < kForever) verifier_.end_path(options_.path_ends);
   feeds_.subscribe(*this, span, list.checkpoint(), list.mark(), false, began_, [this](size_t point) {
-    return tap::Tallying{verifier_.marks_of(point), static_cast<uint32_t>(most_waiting_)};
+    return tap::Tallying{verifier_.marks_of(point), static_cast<uint32_t>(most_waiting_),
+                         verifier_.wants_formers()};
   });
 }
 
@@ -48,31 +50,45 @@ bool CoarseReader::tend(Nanos lease_end) {
   if (clock_jumped_) return false;
   const Nanos now = runtime_.now();
   lease_end_ = lease_end;
-  count();
   feeds_.find_silent(now, kForever);
-  const bool is_held_up = feeds_.stuck(now) || !feeds_.are_all_wanted();
+  for (size_t point = 0; point < feeds_.size(); ++point) feeds_.try_to_leave(point);
+  count();
+  const bool is_held_up = feeds_.stuck(now);
   if (!is_held_up && now < saved_at_ + kReportEvery) return true;
   save();
   const bool has_served = verifier_.counted_through() > now - kCountedUpTo &&
                           verifier_.reported_through() > kLongAgo &&
                           (verifier_.has_eased() || verifier_.reported_through() > began_ + options_.spell);
-  return !is_held_up && !has_served;
+  const bool has_ended = verifier_.reported_through() > options_.path_ends && feeds_.have_ended(now);
+  return !is_held_up && !has_served && !has_ended;
+}
+
+bool CoarseReader::is_written_off(size_t point) const {
+  return feeds_.is_silent(point) || feeds_.has_left(point) ||
+         (options_.path_ends < kForever && feeds_.has_stopped(point, runtime_.now()));
 }
 
 // A later tally's bounds must begin after this, however roughly it is placed.
 Nanos CoarseReader::countable_through(size_t point) const {
-  const Nanos complete = feeds_.through(point);
+  const Nanos complete = feeds_.read_through(point);
   if (complete <= kLongAgo) return kLongAgo;
   return complete - feeds_.error_at(point, complete, runtime_.now()) - kClockError;
 }
 
 void CoarseReader::count() {
-  Nanos through = lease_end_;
+  const Nanos now = runtime_.now();
+  Nanos through = std::min(lease_end_, now);
   for (size_t point = 0; point < feeds_.size(); ++point) {
     feeds_.read_lapses(point, runtime_.now(), [&](const tap::Lapse& lapse, Nanos offset, Nanos error) {
       verifier_.add(point, lapse, offset, error);
     });
-    through = std::min(through, countable_through(point));
+    if (!is_written_off(point)) {
+      through = std::min(through, countable_through(point));
+      continue;
+    }
+    // What passes an instance after it has left the chain is tampering.
+    const Nanos until = std::min(now, feeds_.unlisted_by(point)) + recover::Change::kHeardWithin;
+    verifier_.write_off(point, countable_through(point), until);
   }
   verifier_.advance(through, std::max(feeds_.unsure_until(), feeds_.doubt_until()), kMostCountedAtOnce);
   // A log whose names fill their room is read on only if the count's next step needs it.
@@ -99,8 +115,8 @@ void CoarseReader::save() {
     stray.notes.tell_findings(*verdict);
     options_.on_verdict(*verdict);
   }
-  list_.add_count(std::move(verdict), std::move(report->counted), std::move(report->told_drops),
-                  options_.decided);
+  list_.add_count(std::move(verdict), std::move(report->counted), report->continuing,
+                  std::move(report->told_drops), options_.decided);
 }
 
 }  // namespace cw::verify

@@ -16,6 +16,7 @@ class CoarseReader final : private TapLink::Reader {
     Nanos decided = kLongAgo;  // Readers may have been told that the chain is complete up to this.
     size_t bytes = SIZE_MAX;   // That it may take.
     std::function<void(const Verdict&)> on_verdict;
+    Nanos path_ends = kForever;  // If the feeds expect their end: no packet takes the next path before this.
   };
 
   CoarseReader(Runtime& runtime, const recover::Span& span, ChainFeeds& feeds, ChainList& list,
@@ -41,6 +42,7 @@ class CoarseReader final : private TapLink::Reader {
   void on_held() override {}
   void expect_runs(size_t /*point*/) const override {}
 
+  bool is_written_off(size_t point) const;
   Nanos countable_through(size_t point) const;
   void count();
   void save();

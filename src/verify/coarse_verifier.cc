@@ -1,8 +1,9 @@
 #include "verify/coarse_verifier.h"
 
-#include <bit>
+#include <ranges>
 
-#include "verify/recover/untie.h"
+#include "base/stages.h"
+#include "tap/witness.h"
 
 namespace cw::verify {
 namespace {
@@ -11,15 +12,11 @@ using decide::Transit;
 
 static_assert(tap::Tally::kMarksAt == Transit::kNoteAt);
 
-constexpr Nanos kCountEvery = 10 * kMillisecond;
 constexpr size_t kNamesForAStep = 100;          // One takes about as long as so many.
 constexpr Nanos kSidesSkew = 2 * kMillisecond;  // A witness may date an entry so much after its exit.
 
 // A tap's stall of up to this is added to every packet's limit. A longer one is a gap.
 constexpr Nanos kShortStall = 250 * kMillisecond;
-
-// So is the width of an exit's time, with the step in which it is counted.
-constexpr Nanos kWidestTime = 2 * kClockError;
 
 // What a function that may drop has held so long is only recalled, which takes far less memory.
 constexpr Nanos kBlockedAfter = 100 * kMillisecond;
@@ -38,17 +35,6 @@ constexpr Nanos kExtraWaits = 400 * kMillisecond;
 constexpr Nanos kRunUp = 500 * kMillisecond;
 constexpr Nanos kPositionGrain =
     50 * kMillisecond;  // Or from so much earlier, since not every run's place is kept.
-
-// A function may still treat what it holds as its earlier permissions let it.
-bool keeps_permissions(const recover::Span& span, size_t hop) {
-  const int index = legs_of(span.chain())[hop / 2].function;
-  const pb::Function& last = span.chain().functions(index);
-  return std::ranges::all_of(span.changes(), [&](const recover::Change& change) {
-    const pb::Function& earlier = change.chain->functions(index);
-    return earlier.may_drop() == last.may_drop() && earlier.may_send() == last.may_send() &&
-           std::ranges::equal(earlier.allow(), last.allow());
-  });
-}
 
 bool has_two_headers(const tap::Steering* steering, size_t hops) {
   for (int step = 1; steering != nullptr && step <= recover::step_of(hops); ++step) {
@@ -71,41 +57,58 @@ CoarseVerifier::CoarseVerifier(const recover::Span& span, const Checkpoint& save
       shape_(recover::shape_of(span.chain())),
       layout_(span.chain()),
       steering_(tap::Steering::of(span.chain())),
-      code_(*Key::from_bytes(span.chain().key())),
-      settings_version_(span.chain().version()),
-      has_one_version_(span.changes().size() == 1),
-      hold_(kStallLimit + span.chain().max_delay_us() * kMicrosecond + kShortStall),
+      keys_(span),
       follows_count_(!saved.counted.empty()) {
-  const size_t most_inside =
-      std::clamp(bytes / shape_.size() / Transit::kBytesAnEntry, Transit::kLeastInside, Transit::kMostInside);
-  for (const decide::Hop& shaped : shape_) {
-    const decide::Rules& rules = shaped.rules;
-    const size_t index = hops_.size();
-    const Nanos kept = hold_ + kWidestTime + (rules.may_drop ? kLateLimit : 0);
-    Hop& hop = hops_.emplace_back(Hop{.envelopes = {shaped, has_two_headers(steering_.get(), shape_.size())},
-                                      .kept = kept,
-                                      .recuts = rules.recuts});
-    if (Layout::is_function(index) && (shaped.kind != decide::Hop::kFunction ||
-                                       (rules.may_drop && rules.may_send) || !keeps_permissions(span, index)))
-      continue;
-    hop.transit.emplace(Transit::Rules{rules.may_drop ? kBlockedAfter : kept, kept, rules.may_drop,
-                                       rules.may_send, most_inside});
+  for (const recover::Change& change : span.changes()) {
+    grants_.add(change);
+    hold_ = std::max(hold_, kStallLimit + change.chain->max_delay_us() * kMicrosecond + kShortStall);
   }
+  add_hops(span, bytes);
   const Marks marks = steering_ ? steering_->marks_in(~Envelope{0}) : 0;
   for (const Layout::Source& listed : layout_.sources()) {
-    const Source& source = sources_.emplace_back(Source{.id = listed.id, .wanted = {marks}});
+    Source& source = sources_.emplace_back(Source{.id = listed.id, .wanted = {marks}});
+    if (const recover::Place::Point* point = saved.place.find(source.id))
+      source.cores_log = point->last_log();
+    if (const auto& joined = span.stays(source.id).front().joined)
+      source.listed = joined->not_before(kForever);
     if (span.lacks_instances(source.id.point))
       for_each_hop(source, kBoth, [](Hop& hop) { hop.transit.reset(); });
   }
 }
 
-// Visits the hop that leads to a source, or those that it may send into.
-void CoarseVerifier::for_each_hop(const Source& source, Sides sides, const auto& visit) {
-  if ((sides & kBefore) != 0 && source.id.point > 0) visit(hops_[source.id.point - 1]);
-  uint32_t after = 0;
-  for (int marks = 0; (sides & kAfter) != 0 && marks <= source.wanted.marks; ++marks)
-    after |= (marks & ~source.wanted.marks) == 0 ? hops_after(source, marks) : 0;
-  for (; after != 0; after &= after - 1) visit(hops_[std::countr_zero(after)]);
+// A function's table has the permissions that all the settings give it. The others are weighed by their time.
+void CoarseVerifier::add_hops(const recover::Span& span, size_t bytes) {
+  const size_t most_inside =
+      std::clamp(bytes / shape_.size() / Transit::kBytesAnEntry, Transit::kLeastInside, Transit::kMostInside);
+  std::vector<decide::Chain> shapes;
+  for (const recover::Change& change : span.changes()) shapes.push_back(recover::shape_of(*change.chain));
+  const auto lowers_ttl = [](const decide::Hop& hop) {
+    return hop.kind == decide::Hop::kFunction || hop.rules.ttl_fall != 0;
+  };
+  for (const decide::Hop& shaped : shape_) {
+    const size_t index = hops_.size();
+    const auto count = [&](bool decide::Rules::* permission) -> size_t {
+      return std::ranges::count_if(shapes, [&](const auto& shape) { return shape[index].rules.*permission; });
+    };
+    const size_t drops = count(&decide::Rules::may_drop);
+    const size_t sends = count(&decide::Rules::may_send);
+    const auto later = std::ranges::count_if(shape_ | std::views::drop(index + 1), lowers_ttl);
+    Hop& hop =
+        hops_.emplace_back(Hop{.envelopes = {shaped, has_two_headers(steering_.get(), shape_.size())},
+                               .kept = hold_ + kWidestTime + (drops > 0 ? kLateLimit : 0),
+                               .recuts = count(&decide::Rules::recuts) > 0,
+                               .rewrites = count(&decide::Rules::rewrites) > 0,
+                               .has_other_permissions = drops % shapes.size() + sends % shapes.size() > 0,
+                               .low_ttl = static_cast<uint8_t>(1 + kMostRouters * later)});
+    Transit::Rules rules{hold_ + kWidestTime,    hop.kept,    drops == shapes.size(),
+                         sends == shapes.size(), most_inside, drops > 0};
+    if (rules.may_drop) rules.limit = kBlockedAfter;
+    if (shaped.kind == decide::Hop::kFunction) rules.low_ttl = hop.low_ttl + kMostRouters;
+    if (!Layout::is_function(index) || (rules.low_ttl && !(rules.may_drop && rules.may_send)))
+      hop.transit.emplace(rules);
+  }
+  steep_falls_.emplace(hops_.size(), most_inside / 4,
+                       std::ranges::max(hops_ | std::views::transform(&Hop::kept)));
 }
 
 // A bit for each hop.
@@ -135,10 +138,12 @@ void CoarseVerifier::add_unlogged(const Source& source, Time time, uint64_t pack
 
 // The tap may have missed, lost, held or misdated any number.
 void CoarseVerifier::add_gap(const Source& source, Time time) {
-  for_each_hop(source, kBoth, [&](Hop& hop) {
-    excuse_exits(hop, time, Allowances::kAny);
-    excuse_entries(hop, time, Allowances::kAny);
-  });
+  for_each_hop(source, kBoth, [&](Hop& hop) { add_gap(hop, time); });
+}
+
+void CoarseVerifier::add_gap(Hop& hop, Time time) const {
+  excuse_exits(hop, time, Allowances::kAny);
+  excuse_entries(hop, time, Allowances::kAny);
 }
 
 void CoarseVerifier::start(size_t index, const tap::LogStart& start, Nanos offset, Nanos error) {
@@ -151,14 +156,79 @@ void CoarseVerifier::start(size_t index, const tap::LogStart& start, Nanos offse
     return;
   if (const auto present = saved_.present_in(source.id, start.log); present && is_first)
     told_until_ = std::max(told_until_, *present + offset + error);
-  source.is_counted = start.settings_version == settings_version_;
-  if (now_ == kLongAgo && source.waiting.empty()) {
+  if (start.continues && !is_first) {
+    grants_.note_log(start.settings_version, since);
+  } else if (now_ == kLongAgo && source.waiting.empty()) {
     source.since = since;
   } else {
     add_gap(source, {source.last, since});
   }
-  if (source.is_counted && since > kLongAgo) source.last = since - 2 * error;
-  source.positions.push_back({is_first ? kLongAgo : since, {source.id, start.log, start.run}, offset});
+  if (since > kLongAgo) source.last = since - 2 * error;
+  change_settings(source, keys_.of(start.settings_version), {source.last, since});
+  const bool continues_core = start.log == source.cores_log ||
+                              (start.continues && !is_first && source.positions.back().continues_core);
+  source.positions.push_back(
+      {is_first ? kLongAgo : since, {source.id, start.log, start.run}, offset, continues_core});
+}
+
+const pb::Function& CoarseVerifier::function_at(const Source& witness,
+                                                const CoarseKeys::Version& version) const {
+  return version.settings->functions(legs_of(*version.settings)[(witness.id.point - 1) / 2].function);
+}
+
+void CoarseVerifier::change_settings(Source& source, const CoarseKeys::Version& version, Time time) {
+  const CoarseKeys::Version* before = std::exchange(source.version, &version);
+  has_new_source_ |= before == nullptr;
+  source.lasting.emplace_back(time.hi, version.lasting);
+  if (before == nullptr || !is_witness(source) || source.id.point % 2 == 1) return;
+  // With new ties, a witness knows nothing of what its function holds.
+  if (!tap::Witness::keeps_ties(permissions_of(function_at(source, *before)),
+                                permissions_of(function_at(source, version))))
+    add_gap(hops_[source.id.point - 1], time);
+}
+
+// A witness that has not heard of a change judges its function by the permissions before.
+void CoarseVerifier::excuse_unheard_of(const Source& source, Time time) {
+  if (!is_witness(source) || source.id.point % 2 == 1 || source.version == &keys_.versions().back()) return;
+  const pb::Chain& settings = *source.version->settings;
+  grants_.date_for_witnesses();
+  const int function = legs_of(settings)[(source.id.point - 1) / 2].function;
+  if (grants_.unheard_of(settings.version(), function, time.hi).gained.permissions != 0)
+    add_gap(hops_[source.id.point - 1], time);
+}
+
+// A function's ties give the name by which a packet entered, under whichever key. They leave out one that
+// kept its name, which must then be by a key that the witness will still have when it leaves. The places of
+// `tied` count from `first`.
+std::shared_ptr<CoarseVerifier::Inner> CoarseVerifier::inner_of(
+    const Source& source, const Stretch& stretch, uint32_t first,
+    std::span<const recover::InnerName> tied) const {
+  const CoarseKeys::Version& version = *source.version;
+  const bool has_former = stretch.former.key != 0;
+  const bool rewrites = (permissions_of(function_at(source, version)) & kRewrites) != 0;
+  const bool is_passed_over = has_former && version.lasting != version.own;
+  auto inner = std::make_shared<Inner>(Inner{{is_passed_over && !rewrites ? version.former : version.own}});
+  const Tallied& own = stretch.own.packets;
+  auto alike = own.envelopes.begin();
+  uint32_t alike_end = alike->packets;
+  for (const recover::InnerName& each : tied) {
+    const uint32_t place = each.place - first;
+    while (place >= alike_end) alike_end += (++alike)->packets;
+    uint64_t name = each.name;
+    if (each.is_piece) inner->named.packets.pieces.push_back(inner->places.size());
+    inner->places.push_back(place);
+    if (has_former) {
+      const uint64_t listed = stretch.former.packets.names[place];
+      const bool is_untied = name == own.names[place];
+      const uint64_t former = is_untied || !rewrites ? (name & ~kDigestMask) | (listed & kDigestMask) : name;
+      if (is_passed_over && is_untied && (!rewrites || (listed & tap::Tally::Former::kIsNotIp) != 0))
+        name = former;
+      inner->former.add({&former, 1}, *alike);
+    }
+    inner->named.packets.add({&name, 1}, *alike);
+  }
+  inner->former.pieces = inner->named.packets.pieces;
+  return inner;
 }
 
 void CoarseVerifier::add(size_t index, tap::Tally tally, Nanos offset, Nanos error) {
@@ -167,18 +237,16 @@ void CoarseVerifier::add(size_t index, tap::Tally tally, Nanos offset, Nanos err
     return Time{first + offset - error - kSidesSkew, last + offset + error};
   };
   const Time whole = place(tally.stretches.front().first, tally.stretches.back().last);
-  Counted next = source.positions.back().cursor;
-  ++next.run;
+  Position next{whole.hi, source.positions.back().cursor, offset, source.positions.back().continues_core};
+  ++next.cursor.run;
   if (const size_t known = source.positions.size();
       known > 1 && whole.hi < source.positions[known - 2].time + kPositionGrain)
     source.positions.pop_back();
-  source.positions.push_back({whole.hi, next, offset});
-  if (!source.is_counted) return;
+  source.positions.push_back(next);
   source.last = whole.lo;
   if (tally.is_evicted()) {
     // A witness's ties are gone too, so it may stand for any number.
-    const bool is_witness = source.id.point > 0 && source.id.point < layout_.exit();
-    const bool is_tied = is_witness && shape_[(source.id.point - 1) | 1].rules.rewrites;
+    const bool is_tied = is_witness(source) && hops_[(source.id.point - 1) | 1].rewrites;
     return add_unlogged(source, whole,
                         is_tied ? Allowances::kAny : tally.stretches.front().packets + tally.aliases);
   }
@@ -186,31 +254,41 @@ void CoarseVerifier::add(size_t index, tap::Tally tally, Nanos offset, Nanos err
     excuse_exits(hop, whole, tally.aliases);
     hop.injections.add(whole.lo, whole.hi, tally.aliases);
   });
+  excuse_unheard_of(source, whole);
 
-  const recover::InnerNames inner =
-      tally.ties.empty() ? recover::InnerNames()
-                         : recover::inner_names(tally.ties, source.id.point % 2 == 0, code_, tally.names);
+  const bool has_former = !tally.former.names.empty() && source.version->former != 0;
+  const bool has_inner = is_witness(source) && (has_former || !tally.ties.empty());
+  const recover::InnerNames inner = has_inner ? recover::inner_names(tally.ties, source.id.point % 2 == 0,
+                                                                     source.version->code, tally.names)
+                                              : recover::InnerNames();
   auto next_inner = inner.begin();
-  auto alike = tally.envelopes.begin();
+  std::span own_envelopes(tally.envelopes);
+  std::span former_envelopes(tally.former.envelopes);
   for (uint32_t first = 0; const tap::Tally::Stretch& listed : tally.stretches) {
     if (listed.packets == 0) continue;
     Stretch& stretch = source.waiting.emplace_back(Stretch{place(listed.first, listed.last)});
-    stretch.routed = tally.routed;
-    stretch.packets.names.reserve(listed.packets);
-    if (!tally.ties.empty()) stretch.inner.emplace();
-    for (const uint32_t end = first + listed.packets; first < end;) {
-      const uint32_t packets = std::min(alike->packets, end - first);
-      stretch.packets.add(std::span(tally.names).subspan(first, packets), *alike);
-      first += packets;
-      for (; next_inner != inner.end() && next_inner->first < first; ++next_inner)
-        stretch.inner->add({&next_inner->second, 1}, *alike);
-      alike->packets -= packets;
-      if (alike->packets == 0) ++alike;
+    stretch.own = {source.version->own,
+                   Tallied::take(std::span(tally.names).subspan(first, listed.packets), own_envelopes),
+                   tally.routed};
+    if (has_former) {
+      stretch.former = {
+          source.version->former,
+          Tallied::take(std::span(tally.former.names).subspan(first, listed.packets), former_envelopes),
+          tally.former.routed};
     }
+    const auto inner_end = std::ranges::lower_bound(next_inner, inner.end(), first + listed.packets, {},
+                                                    &recover::InnerName::place);
+    if (has_inner)
+      stretch.inner = inner_of(source, stretch, first, {std::exchange(next_inner, inner_end), inner_end});
+    for (size_t each = 0; has_former && each < listed.packets; ++each) {
+      uint64_t& name = stretch.former.packets.names[each];
+      name = (name & kDigestMask) | (stretch.own.packets.names[each] & ~kDigestMask);
+    }
+    first += listed.packets;
     // The limits allow for no wider time, nor for one that the count has passed.
     if (stretch.time.hi - stretch.time.lo + 2 * kCountEvery > kWidestTime || stretch.time.lo <= now_)
       add_gap(source, {stretch.time.lo, std::max(stretch.time.hi, now_)});
-    source.names_waiting += stretch.packets.weight();
+    source.names_waiting += stretch.weight();
     busiest_second_ =
         std::max(busiest_second_, source.packets_by_second[stretch.time.hi / kSecond] += listed.packets);
   }
@@ -247,10 +325,25 @@ void CoarseVerifier::add(size_t index, const tap::Lapse& lapse, Nanos offset, Na
     case kUnlogged:
     case kDoubt:
       return add_unlogged(source, time, lapse.packets);
-    case kUnwatched:
     case kRemoved:
+      if (source.id.point == 0) end_path(time.lo);
+      [[fallthrough]];
+    case kUnwatched:
       return add_gap(source, time);
   }
+}
+
+void CoarseVerifier::write_off(size_t index, Nanos from, Nanos until) {
+  Source& source = sources_[index];
+  source.is_awaited = false;
+  from = std::max({from, source.written_off, source.listed});
+  if (until <= from) return;
+  add_gap(source, {from, until});
+  source.written_off = until;
+}
+
+void CoarseVerifier::end_path(Nanos time) {
+  for (Hop& hop : hops_) add_gap(hop, {time, kForever / 2});
 }
 
 // If no log goes on from the checkpoint, none has a deed that was told.
@@ -270,8 +363,10 @@ void CoarseVerifier::follow_saved() {
         told_drops_.add(hop | ToldDrops::kInjected, exit.hi, 1);
     }
   }
-  const bool has_names =
-      core && has_one_version_ && saved_.place.renaming.next_key == 0 && saved_.leftovers.parts.empty();
+  const uint32_t cores_key = keys_.of(std::max(saved_.place.renaming.key, saved_.settings_version)).own;
+  const bool has_names = core && saved_.leftovers.parts.empty();
+  if (told_until_ > kLongAgo && !follows_count_)
+    grants_.resume({0, saved_.place.granting.heard_ago}, told_until_);
   saved_ = {};
   for (size_t index = 0; index < hops_.size(); ++index) {
     Hop& hop = hops_[index];
@@ -279,7 +374,7 @@ void CoarseVerifier::follow_saved() {
     hop.told_injections.add(kLongAgo, told_until_ - ToldDrops::kInjectionsReach, Allowances::kAny);
     if (!hop.transit) continue;
     hop.transit->advance(now_, deeds_);
-    if (Layout::is_function(index)) follow_function(index, has_names ? &*core : nullptr);
+    if (Layout::is_function(index)) follow_function(index, has_names ? &*core : nullptr, cores_key);
   }
   for (const auto& [key, packets] : told_drops_.packets) {
     const size_t hop = key.second & ~ToldDrops::kInjected;
@@ -287,28 +382,29 @@ void CoarseVerifier::follow_saved() {
       (hop == key.second ? hops_[hop].drops : hops_[hop].told_injections).add(kLongAgo, key.first, packets);
   }
   for (const Source& source : sources_) {
-    const Time before{kLongAgo, source.since};
-    if (before.hi == kLongAgo) continue;
+    const Time before{source.listed, source.since};
+    if (before.hi <= before.lo) continue;
     for_each_hop(source, kBefore, [&](Hop& hop) { excuse_exits(hop, before, Allowances::kAny); });
     // The core has said what a function held at its present.
-    if (has_names && source.id.point % 2 == 1 && source.id.point < layout_.exit() &&
-        shape_[source.id.point].rules.may_drop && before.hi < told_until_ - kClockError)
+    if (has_names && source.id.point % 2 == 1 && is_witness(source) &&
+        shape_[source.id.point].rules.may_drop && !hops_[source.id.point].has_other_permissions &&
+        before.hi < told_until_ - kClockError)
       continue;
     for_each_hop(source, kAfter, [&](Hop& hop) {
-      hop.injections.add(kLongAgo, before.hi + hold_ + kWidestTime, Allowances::kAny);
-      hop.old_packets.add(kLongAgo, before.hi + hop.kept, Allowances::kAny);
+      hop.injections.add(before.lo, before.hi + hold_ + kWidestTime, Allowances::kAny);
+      hop.old_packets.add(before.lo, before.hi + hop.kept, Allowances::kAny);
     });
   }
 }
 
 // A function may let go what it blocked before the logs begin, even if it may no longer drop.
-void CoarseVerifier::follow_function(size_t index, const decide::Core* core) {
+void CoarseVerifier::follow_function(size_t index, const decide::Core* core, uint32_t key) {
   Hop& hop = hops_[index];
   // An old packet may leave in its twin's place again and again. Only the witness knows what such a twin is
   // rewritten to, so once one may be inside, only the exits that it lists are told.
   const auto allow_for_twins = [&](Nanos from) {
     constexpr Nanos kLongerThanAnyCount = 3600 * kSecond;
-    if (shape_[index].rules.may_drop && shape_[index].rules.rewrites)
+    if (may_drop(index, {kLongAgo, kForever}) && hop.rewrites)
       hop.old_packets.add(from, now_ + kLongerThanAnyCount, Allowances::kAny);
   };
   allow_for_twins(now_ + hop.kept);
@@ -316,10 +412,16 @@ void CoarseVerifier::follow_function(size_t index, const decide::Core* core) {
   const int number = static_cast<int>(index);
   const decide::Late held = core->held({&number, 1});
   Nanos any_until = std::max(held.any_until, held.unlogged_until);
+  // Its witness may no longer know what such a packet was before it was rewritten.
+  const bool is_named = shape_[index].rules.may_drop && !hop.rewrites;
   for (const auto& [name, until] : held.named) {
-    // Its witness may no longer know what such a packet was before it was rewritten.
-    const bool is_named = shape_[index].rules.may_drop && !shape_[index].rules.rewrites;
-    is_named ? hop.transit->recall(name) : void(any_until = std::max(any_until, until));
+    if (!is_named) any_until = std::max(any_until, until);
+    for (const Source& source : sources_) {
+      if (!is_named || source.id.point != index) continue;
+      hop.transit->recall(EnvelopeRule::in_instance(name, source.id.instance));
+      Nanos& recalled = hop.held[{source.id.instance, key}].recalled;
+      recalled = std::max(recalled, until + kWidestTime);
+    }
   }
   if (any_until > told_until_) allow_for_twins(kLongAgo);
   // The core no longer lists what came out before its present, and the count never saw that enter.
@@ -329,14 +431,15 @@ void CoarseVerifier::follow_function(size_t index, const decide::Core* core) {
 
 void CoarseVerifier::advance(Nanos through, Nanos doubt_until, size_t most) {
   if (through <= kLongAgo) return;
-  if (std::ranges::any_of(sources_, [](const Source& each) { return each.positions.empty(); })) return;
+  if (std::ranges::any_of(sources_,
+                          [](const Source& each) { return each.is_awaited && each.positions.empty(); }))
+    return;
   if (now_ == kLongAgo) {
     now_ = std::min(through, told_until_ > kLongAgo ? told_until_ : through) - 2 * hold_;
     follow_saved();
   }
   for (const Source& source : sources_) {
     if (doubt_until > doubt_until_) add_gap(source, {kLongAgo, doubt_until});
-    if (!source.is_counted) add_gap(source, {source.last, through});
   }
   doubt_until_ = std::max(doubt_until_, doubt_until);
   for (size_t work = 0; now_ + kCountEvery <= through && work < most;) work += kNamesForAStep + step();
@@ -344,90 +447,12 @@ void CoarseVerifier::advance(Nanos through, Nanos doubt_until, size_t most) {
 
 Nanos CoarseVerifier::next_step() const { return now_ + kCountEvery; }
 
-// Returns how many names it has counted.
-size_t CoarseVerifier::step() {
-  now_ += kCountEvery;
-  for (size_t index = 0; index < hops_.size(); ++index) {
-    if (hops_[index].transit) hops_[index].transit->advance(now_, deeds_);
-    weigh(index);
-  }
-  for (Source& source : sources_) {
-    for (; source.entered < source.waiting.size() && source.waiting[source.entered].time.lo <= now_;
-         ++source.entered)
-      enter(source, source.waiting[source.entered]);
-  }
-  size_t names = 0;
-  for (Source& source : sources_) {
-    for (; source.entered > 0 && source.waiting.front().time.hi <= now_; --source.entered) {
-      const Stretch& stretch = source.waiting.front();
-      if (source.id.point > 0) leave(source, stretch);
-      names += stretch.packets.names.size();
-      source.names_waiting -= stretch.packets.weight();
-      source.waiting.pop_front();
-    }
-  }
-  return names;
-}
-
-void CoarseVerifier::enter(const Source& source, const Stretch& stretch) {
-  const auto give = [&](uint32_t hops, const Tallied& packets) {
-    for (; hops != 0; hops &= hops - 1) {
-      Hop& hop = hops_[std::countr_zero(hops)];
-      if (!hop.transit) continue;
-      const auto& [names, states] = hop.envelopes.read(packets, source.id, read_);
-      excuse_entries(hop, stretch.time, hop.transit->enter(names, stretch.time, states));
-    }
-  };
-  if (!steering_ || source.id.point % 2 == 1)
-    return give(hops_after(source, 0),
-                source.id.point % 2 == 1 && stretch.inner ? *stretch.inner : stretch.packets);
-  std::array<Tallied, size_t{2} * kBackMark> by_marks;
-  for (std::span names(stretch.packets.names); const tap::Tally::Alike& alike : stretch.packets.envelopes) {
-    by_marks[steering_->marks_in(alike.envelope)].add(names.first(alike.packets), alike);
-    names = names.subspan(alike.packets);
-  }
-  for (size_t marks = 0; marks < by_marks.size(); ++marks) {
-    if (!by_marks[marks].names.empty()) give(hops_after(source, marks), by_marks[marks]);
-  }
-}
-
-void CoarseVerifier::leave(const Source& source, const Stretch& stretch) {
-  Hop& hop = hops_[source.id.point - 1];
-  if (!hop.transit) return;
-  const bool leaves_function = source.id.point % 2 == 0 && stretch.inner;
-  const auto& [names, states] =
-      hop.envelopes.read(leaves_function ? *stretch.inner : stretch.packets, source.id, read_);
-  hop.transit->leave(
-      names, stretch.time,
-      hop.injections.meet(stretch.time.lo, now_) || hop.old_packets.meet(stretch.time.lo, now_), deeds_,
-      states,
-      [&](uint64_t entered, uint64_t left) { return hop.envelopes.allows(entered, left, stretch.routed); });
-  weigh(source.id.point - 1);
-}
-
-// Takes the hop's allowances off `deeds_`.
-void CoarseVerifier::weigh(size_t index) {
-  Hop& hop = hops_[index];
-  for (Deeds& deeds : deeds_) {
-    const auto take = [&](Allowances& allowances) {
-      const auto [untold, congested] = allowances.take(deeds.time.lo, deeds.time.hi, deeds.packets);
-      deeds.packets -= untold;
-      return congested;
-    };
-    deeds.note &= sources_.front().wanted.marks;
-    if (deeds.kind == Kind::kInject && !deeds.are_unentered) take(hop.old_packets);
-    if (deeds.kind == Kind::kInject) take(hop.told_injections);
-    const int64_t congested = take(deeds.kind == Kind::kDrop ? hop.drops : hop.injections);
-    if (deeds.packets > 0) found_.push_back({index, deeds, congested});
-  }
-  deeds_.clear();
-}
-
 // A count cannot tell a drop from one half of a change or a detour, nor an injection from a late packet.
 Finding CoarseVerifier::finding_of(const Found& found) const {
   const bool back = (found.deeds.note & kBackMark) != 0;
   const bool is_drop = found.deeds.kind == Kind::kDrop;
   Finding finding{.kind = found.deeds.kind, .where = layout_.hop_name(found.hop, back, found.deeds.note)};
+  if (finding.kind == Kind::kModify) return finding;
   finding.others.push_back({Kind::kModify, finding.where});
   if (!is_drop) finding.others.push_back({Kind::kDrop, finding.where});
   if (!Layout::is_function(found.hop) && (is_drop ? found.hop + 2 < hops_.size() : found.hop >= 2)) {
@@ -457,17 +482,18 @@ void CoarseVerifier::tell(const Found& found, int64_t still_owed, Stray& stray) 
     finding.congestion = congestion;
     if (count > 0) stray.notes.add(std::move(finding));
   };
-  told_drops_.add(ToldDrops::key_of(found.hop, deeds.kind), deeds.time.hi, packets);
+  told_drops_.add(ToldDrops::key_of(found.hop, deeds.kind == Kind::kDrop ? Kind::kDrop : Kind::kInject),
+                  deeds.time.hi, packets);
   told_ahead_.add_ahead(found.hop, deeds.kind, deeds.time.hi, packets);
   // A core may take it for the altered form of a packet that was blocked.
-  if (shape_[found.hop].rules.may_drop)
+  if (deeds.kind == Kind::kInject && may_drop(found.hop, deeds.time))
     told_ahead_.add_ahead(found.hop, Kind::kModify, deeds.time.hi, packets);
   if (now_ > paired_at_ + 2 * hold_) unpaired_drops_ = 0;
   if (deeds.kind == Kind::kDrop) {
     unpaired_drops_ += packets;
     paired_at_ = now_;
     add(take(found.congested), false, true);
-  } else {
+  } else if (deeds.kind == Kind::kInject) {
     stray.notes.extras += packets;
     const int64_t paired = take(unpaired_drops_ + still_owed);
     unpaired_drops_ -= paired;
@@ -495,8 +521,10 @@ std::optional<CoarseVerifier::Report> CoarseVerifier::take_report() {
     if (is_extra && found.deeds.time.hi > now_ - kExtraWaits) return false;
     if (is_extra && !still_owed) {
       still_owed = 0;
-      for (const Hop& hop : hops_)
-        *still_owed += hop.transit ? hop.transit->owed_since(now_ - kExtraWaits) : 0;
+      for (size_t index = 0; index < hops_.size(); ++index) {
+        if (hops_[index].transit && !may_drop(index, {now_ - hold_ - kWidestTime, now_}))
+          *still_owed += hops_[index].transit->owed_since(now_ - kExtraWaits);
+      }
     }
     tell(found, still_owed.value_or(0), report.stray);
     return true;
@@ -508,9 +536,11 @@ std::optional<CoarseVerifier::Report> CoarseVerifier::take_report() {
   report.told_drops = told.saved_at(moment);
   for (Source& source : sources_) {
     std::deque<Position>& positions = source.positions;
+    if (positions.empty()) continue;
     while (positions.size() > 1 && positions[1].time <= moment - kRunUp) positions.pop_front();
     report.counted.push_back(positions.front().cursor);
     report.counted.back().time = moment - positions.front().offset;
+    if (positions.front().continues_core) report.continuing.push_back(report.counted.back());
     std::erase_if(source.packets_by_second,
                   [&](const auto& second) { return second.first < moment / kSecond - 1; });
   }

@@ -1,27 +1,32 @@
 #pragma once
 
+#include <bit>
 #include <deque>
 #include <map>
 
 #include "decide/transit.h"
-#include "packet/field_code.h"
 #include "tap/pull.h"
 #include "verify/allowances.h"
 #include "verify/checkpoint.h"
 #include "verify/coarse_envelopes.h"
+#include "verify/coarse_keys.h"
 #include "verify/layout.h"
 #include "verify/limits.h"
 #include "verify/recover/gaps.h"
+#include "verify/recover/grants.h"
+#include "verify/recover/untie.h"
+#include "verify/steep_falls.h"
 
 namespace cw::verify {
 
 // Turns one chain's tallies into findings by count, while a ChainVerifier would be too slow or too large. It
 // gives no block a verdict. It does no I/O and reads no clock. See src/verify/counting.md.
 //
-// Sources, offsets and errors are as in ChainVerifier.
+// Sources, offsets and errors are as in ChainVerifier. Its members are in the files whose names begin with
+// coarse_verifier.
 class CoarseVerifier {
  public:
-  // It counts only the logs of the span's last settings. The caller reads each from the checkpoint's cursor.
+  // It counts the logs of all the span's settings. The caller reads each from the checkpoint's cursor.
   // Its hops share `bytes` equally, so a flood on one takes no room from another.
   CoarseVerifier(const recover::Span& span, const Checkpoint& saved, size_t bytes = SIZE_MAX);
 
@@ -29,13 +34,21 @@ class CoarseVerifier {
   static bool can_follow(const recover::Span& span, const Checkpoint& saved);
 
   Marks marks_of(size_t index) const { return sources_[index].wanted.marks; }
+  bool wants_formers() const { return keys_.are_several(); }
 
   void start(size_t index, const tap::LogStart& start, Nanos offset, Nanos error);
   void add(size_t index, tap::Tally tally, Nanos offset, Nanos error);
   void add(size_t index, const tap::Lapse& lapse, Nanos offset, Nanos error);
 
-  // Every log is surely complete up to `through`. Before `doubt_until` the timeline is not to be trusted.
-  // It stops soon after `most` names.
+  // That log has been read to `from`, and is not waited for. Any number may have passed its tap until
+  // `until`.
+  void write_off(size_t index, Nanos from, Nanos until);
+
+  // From then on packets may take another path.
+  void end_path(Nanos time);
+
+  // Every other log is surely complete up to `through`. Before `doubt_until` the timeline is not to be
+  // trusted. It stops soon after `most` names.
   void advance(Nanos through, Nanos doubt_until, size_t most = SIZE_MAX);
   Nanos counted_through() const { return now_; }
   Nanos next_step() const;  // It needs every log up to this.
@@ -47,6 +60,7 @@ class CoarseVerifier {
     Stray stray;  // Its times are on the timeline.
     std::vector<Counted> counted;
     ToldDrops told_drops;
+    std::vector<Counted> continuing;  // Those whose logs go on from the ones that the saved core was in.
   };
 
   // Nothing until it has counted past what the checkpoint had.
@@ -62,26 +76,53 @@ class CoarseVerifier {
   using Time = decide::Transit::Time;
   using Deeds = decide::Transit::Deeds;
 
+  static constexpr Nanos kCountEvery = 10 * kMillisecond;
+
+  // The width of an exit's time, with the step in which it is counted, is added to every packet's limit.
+  static constexpr Nanos kWidestTime = 2 * kClockError;
+
   struct Position {
     Nanos time;  // Nothing after it is earlier.
     Counted cursor;
     Nanos offset;
+    bool continues_core;  // As in Report.
+  };
+
+  // Packets by one key.
+  struct Named {
+    uint32_t key = 0;  // 0 if there are none.
+    Tallied packets;
+    std::vector<tap::RoutedHeader> routed;
+  };
+
+  // The names of a witness's packets inside its function.
+  struct Inner {
+    Named named;
+    Tallied former;                // As in decide::Transit, or empty.
+    std::vector<uint32_t> places;  // Among the stretch's packets.
   };
 
   // Packets of one log, on their way into the count.
   struct Stretch {
+    size_t weight() const { return own.packets.weight() + former.packets.weight(); }
+
     Time time;
-    Tallied packets;
-    std::optional<Tallied> inner;  // With their names inside the tap's function, if those differ.
-    std::vector<tap::RoutedHeader> routed;
+    Named own;
+    Named former;
+    std::shared_ptr<Inner> inner;  // Unless they have the same names there.
   };
 
   struct Source {
     decide::Source id;
     tap::Tallying wanted;
-    bool is_counted = false;  // Its log is of the right settings.
-    Nanos since = kLongAgo;   // It has given no packet before this.
-    Nanos last = kLongAgo;    // It has given every packet before this.
+    Nanos written_off = kLongAgo;                    // Until then.
+    bool is_awaited = true;                          // It has never been.
+    LogId cores_log = 0;                             // That the saved core was in.
+    Nanos listed = kLongAgo;                         // No packet was sent to it before this.
+    const CoarseKeys::Version* version = nullptr;    // Of its latest log.
+    std::deque<std::pair<Nanos, uint32_t>> lasting;  // From when it has each such key. The first has come.
+    Nanos since = kLongAgo;                          // It has given no packet before this.
+    Nanos last = kLongAgo;                           // It has given every packet before this.
     Time stall{kLongAgo, kLongAgo};
     std::deque<Position> positions;  // The first has been reported.
     std::deque<Stretch> waiting;
@@ -90,12 +131,23 @@ class CoarseVerifier {
     std::map<int64_t, int64_t> packets_by_second;
   };
 
+  // Until when a hop may hold packets by the names of one key.
+  struct Held {
+    Nanos inside = kLongAgo;
+    Nanos recalled = kLongAgo;
+  };
+
   struct Hop {
     EnvelopeRule envelopes;
     std::optional<decide::Transit> transit;  // None if it is not counted.
     Nanos kept = 0;                          // As in its rules.
-    bool recuts = false;
-    Allowances drops;        // By the times of entry.
+    bool recuts = false;                     // Under any of the settings, as is the next.
+    bool rewrites = false;
+    bool has_other_permissions = false;  // To drop or to send, under some of them.
+    uint8_t low_ttl = 0;                 // What leaves with more cannot die but by a steep fall.
+    uint32_t key = 0;                    // A link's entries go by the latest that all its taps have.
+    std::map<std::pair<uint8_t, uint32_t>, Held> held;  // By a function's instance, and the key.
+    Allowances drops;                                   // By the times of entry.
     Allowances injections;   // For the packets that entered unlogged, so these make a shadow.
     Allowances old_packets;  // Likewise for those from before its logs, unless a witness rules that out.
     Allowances told_injections;
@@ -109,17 +161,43 @@ class CoarseVerifier {
 
   enum Sides : uint8_t { kBefore = 1, kAfter = 2, kBoth = 3 };
 
-  void for_each_hop(const Source& source, Sides sides, const auto& visit);
+  // Visits the hop that leads to a source, or those that it may send into.
+  void for_each_hop(const Source& source, Sides sides, const auto& visit) {
+    if ((sides & kBefore) != 0 && source.id.point > 0) visit(hops_[source.id.point - 1]);
+    uint32_t after = 0;
+    for (int marks = 0; (sides & kAfter) != 0 && marks <= source.wanted.marks; ++marks)
+      after |= (marks & ~source.wanted.marks) == 0 ? hops_after(source, marks) : 0;
+    for (; after != 0; after &= after - 1) visit(hops_[std::countr_zero(after)]);
+  }
+
+  void add_hops(const recover::Span& span, size_t bytes);
+  bool is_witness(const Source& source) const {
+    return source.id.point > 0 && source.id.point < layout_.exit();
+  }
+  const pb::Function& function_at(const Source& witness, const CoarseKeys::Version& version) const;
+  void change_settings(Source& source, const CoarseKeys::Version& version, Time time);
+  void excuse_unheard_of(const Source& source, Time time);
+  std::shared_ptr<Inner> inner_of(const Source& source, const Stretch& stretch, uint32_t first,
+                                  std::span<const recover::InnerName> tied) const;
   uint32_t hops_after(const Source& source, Marks marks) const;
   void excuse_exits(Hop& hop, Time time, uint64_t packets) const;
   static void excuse_entries(Hop& hop, Time time, uint64_t packets);
   void add_unlogged(const Source& source, Time time, uint64_t packets);
   void add_gap(const Source& source, Time time);
+  void add_gap(Hop& hop, Time time) const;
   void follow_saved();
-  void follow_function(size_t index, const decide::Core* core);
+  void follow_function(size_t index, const decide::Core* core, uint32_t key);
   size_t step();
+  void change_keys();
   void enter(const Source& source, const Stretch& stretch);
+  void enter_link(Hop& hop, const Source& source, const Stretch& stretch, std::optional<Marks> only);
+  void enter(Hop& hop, const Source& source, Time time, uint32_t key, const Tallied& packets,
+             const Tallied& former);
   void leave(const Source& source, const Stretch& stretch);
+  void excuse_unnamed(Hop& hop, uint8_t instance, const Stretch& stretch);
+  void note_passages(const Source& source, const Stretch& stretch, const Tallied& left, bool may_be_old);
+  bool may_send(size_t index, Time left) const;
+  bool may_drop(size_t index, Time entered) const;
   void weigh(size_t index);
   void tell(const Found& found, int64_t still_owed, Stray& stray);
   Finding finding_of(const Found& found) const;
@@ -129,21 +207,23 @@ class CoarseVerifier {
   decide::Chain shape_;
   Layout layout_;
   std::unique_ptr<const tap::Steering> steering_;
-  packet::FieldCode code_;
-  uint32_t settings_version_;
-  bool has_one_version_;
-  Nanos hold_;
+  CoarseKeys keys_;
+  recover::Grants grants_;
+  Nanos hold_ = 0;
   std::vector<Source> sources_;
   std::vector<Hop> hops_;
   std::vector<Deeds> deeds_;  // Of one hop, until they are weighed.
   std::vector<Found> found_;
-  EnvelopeRule::Packets read_;  // Only kept for its memory.
+  std::optional<SteepFalls> steep_falls_;
+  std::array<EnvelopeRule::Room, 2> room_;  // These two are only kept for their memory.
+  std::vector<uint64_t> entered_;
   Nanos now_ = kLongAgo;
   Nanos doubt_until_ = kLongAgo;
   Nanos told_until_ = kLongAgo;  // The injections before this may have been told.
   ToldDrops told_drops_{kLongAgo};
   ToldDrops told_ahead_;  // Only its `ahead`, which are this count's own.
   bool follows_count_;
+  bool has_new_source_ = false;
   Nanos reported_through_ = kLongAgo;
   int64_t busiest_second_ = 0;
   int64_t unpaired_drops_ = 0;  // Less the injections that were paired with packets still inside.

@@ -65,9 +65,12 @@ void OwnedChain::give_up_backlog(std::string_view why) {
   ++host_.counters.backlogs_skipped;
   set_aside();
   const recover::Span span = link_feeds();
-  // A count needs one path, sure clocks, and to know what has been told.
-  if (next_path_ || settings_.removed() || !feeds_.are_all_wanted() || !clocks_recalled_ ||
-      list_->skipping() || list_->mark().log == 0 || !CoarseVerifier::can_follow(span, list_->checkpoint())) {
+  // A count needs sure clocks, and to know what has been told. It goes on to the end of a path, so a second
+  // would find nothing.
+  const bool has_counted_end =
+      next_path_ && std::exchange(end_counted_version_, linked_->version()) == linked_->version();
+  if (has_counted_end || !clocks_recalled_ || list_->skipping() || list_->mark().log == 0 ||
+      !CoarseVerifier::can_follow(span, list_->checkpoint())) {
     spdlog::warn("chain {} {}, so its backlog is left unverifiable", settings_.id(), why);
     list_->skip();
     return resume();
@@ -78,13 +81,14 @@ void OwnedChain::give_up_backlog(std::string_view why) {
   coarse_ = std::make_unique<CoarseReader>(
       host_.runtime, span, feeds_, *list_,
       CoarseReader::Options{tenant(), coarse_spell_, decided_, host_.memory.room_of(tenant()),
-                            [this](const Verdict& verdict) { host_.counters.add(verdict); }});
+                            [this](const Verdict& verdict) { host_.counters.add(verdict); },
+                            next_path_ ? next_path_->not_before(kForever) : kForever});
 }
 
 void OwnedChain::tend_coarse() {
   note_clocks();
   if (has_one_clock_ && replica_clocks_->through() < kForever) replica_clocks_->ask([] {});  // For next time.
-  if (coarse_->tend(may_accuse_until()) && !settings_.removed()) return;
+  if (coarse_->tend(may_accuse_until())) return;
   catch_up_ = CatchUp();
   rewind();
 }

@@ -194,12 +194,12 @@ TEST(CoarseTransit, RecallsCopiesThatMetAShadow) {
     const std::array<uint64_t, 1> name{7};
     for (Nanos now = kSecond; now <= 21 * kSecond; now += kSecond) {
       transit.advance(now, deeds);
-      if (now <= 20 * kSecond) transit.enter(name, {now, now});
-      transit.leave(name, {now, now}, has_shadow && now == kSecond, deeds);
+      if (now <= 20 * kSecond) transit.enter({name}, {now, now});
+      transit.leave({name}, {now, now}, has_shadow && now == kSecond, deeds);
     }
     EXPECT_EQ(deeds.size(), has_shadow ? 0 : 1);
     transit.advance(28 * kSecond, deeds);
-    transit.leave(name, {28 * kSecond, 28 * kSecond}, false, deeds);
+    transit.leave({name}, {28 * kSecond, 28 * kSecond}, false, deeds);
     EXPECT_EQ(deeds.size(), has_shadow ? 1 : 2);
   }
 }
@@ -208,7 +208,7 @@ TEST(CoarseTransit, TellsByNumberWhatItHadNoRoomToName) {
   decide::Transit transit({.limit = kSecond, .kept = kSecond, .most_inside = 3});
   std::vector<decide::Transit::Deeds> deeds;
   transit.advance(0, deeds);
-  EXPECT_EQ(transit.enter(std::array<uint64_t, 5>{1, 2, 3, 4, 5}, {0, 0}), 2);
+  EXPECT_EQ(transit.enter({std::array<uint64_t, 5>{1, 2, 3, 4, 5}}, {0, 0}), 2);
   transit.advance(2 * kSecond, deeds);
   EXPECT_THAT(deeds, testing::ElementsAre(testing::Field(&decide::Transit::Deeds::packets, 5)));
 }
@@ -233,8 +233,8 @@ TEST(CoarseTransit, WithTooLittleRoomItTellsNoMoreThanWasDroppedAndNoLater) {
         if (now == dropped_at) ++dropped;
         if (now != dropped_at) exits[now + static_cast<Nanos>(random() % longest) * kStep].push_back(name);
       }
-      transit.enter(names, {now, now});
-      transit.leave(exits[now], {now, now}, true, deeds);
+      transit.enter({names}, {now, now});
+      transit.leave({exits[now]}, {now, now}, true, deeds);
     }
     int64_t told = 0;
     for (const decide::Transit::Deeds& each : deeds) {

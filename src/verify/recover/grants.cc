@@ -74,8 +74,7 @@ bool Grants::awaits_date(Nanos read) const {
 
 Nanos Grants::apply(decide::Core& core) {
   if (std::exchange(is_applied_, true) && grants_.size() == 1) return kForever;
-  for (size_t index = 1; index < grants_.size(); ++index)
-    note_for_witnesses(grants_[index - 1], grants_[index]);
+  date_for_witnesses();
   const Nanos tick = core.now() + decide::kTick;
   size_t begun = 1;
   for (; begun < grants_.size() && grants_[begun].earliest() <= tick; ++begun) {
@@ -97,6 +96,21 @@ Nanos Grants::apply(decide::Core& core) {
     until = std::min(until, end > tick ? end : kForever);
   }
   return until;
+}
+
+void Grants::date_for_witnesses() {
+  for (size_t index = 1; index < grants_.size(); ++index)
+    note_for_witnesses(grants_[index - 1], grants_[index]);
+}
+
+bool Grants::may_have_held(int hop, bool decide::Rules::* permission, Bounds entered) const {
+  for (size_t index = 0; index < grants_.size(); ++index) {
+    if (grants_[index].shape[hop].rules.*permission &&
+        (index == 0 || grants_[index].earliest() <= entered.hi) &&
+        (index + 1 == grants_.size() || entered.lo <= grants_[index + 1].latest() + verify::kClockError))
+      return true;
+  }
+  return false;
 }
 
 void Grants::note_for_witnesses(const Grant& before, const Grant& grant) {

@@ -29,6 +29,10 @@ class Grants {
   // Sets the rules for the core's next tick, and returns the time until which they hold.
   Nanos apply(decide::Core& core);
 
+  // For a count, which applies no rules and so passes no grant.
+  void date_for_witnesses();
+  bool may_have_held(int hop, bool decide::Rules::* permission, Bounds entered) const;
+
   // A function got or lost `may_drop` or `may_send` at some moment of a long time. The core allows it
   // throughout.
   struct Undated {

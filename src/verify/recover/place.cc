@@ -135,6 +135,15 @@ const Place::Point* Place::find(decide::Source wanted) const {
   return found != sources.end() && *found == wanted ? &points[found - sources.begin()] : nullptr;
 }
 
+// A log that is read from its start would show no gap.
+void Place::move_on(decide::Source source, LogId log, uint64_t run) {
+  const Point* found = find(source);
+  if (found == nullptr || found->last_log() == log || run == 0) return;
+  Point& point = points[found - points.data()];
+  point.log = log;
+  point.run = point.next_run = point.next_sighting = point.later_log = point.run_up_log = point.run_up = 0;
+}
+
 // A witness's two points share a clock, so times are coded against those of the point before.
 void Place::write(Writer& out) const {
   out.varint(points.size() * 4 + (sources.empty() ? 0 : 2) + (cursors_only ? 1 : 0));
@@ -158,7 +167,10 @@ void Place::write(Writer& out) const {
   if (cursors_only) return;
   for (size_t index = 0; index < points.size() && source(index).point == 0; ++index) {
     out.varint(points[index].first_sent);
-    out.varint(points[index].run_up);
+    const auto [log, run] = points[index].counted_from();
+    const bool is_earlier_log = log != points[index].log;
+    out.varint(is_earlier_log ? 2 * run + 1 : 2 * (points[index].run - run));
+    if (is_earlier_log) out.fixed(log, sizeof(LogId));
   }
   write_since_format_6(out, *this);
 }
@@ -191,8 +203,13 @@ Place Place::read(Reader& in, uint8_t format) {
   for (size_t index = 0; index < place.points.size() && place.source(index).point == 0; ++index) {
     Point& point = place.points[index];
     point.first_sent = static_cast<int64_t>(read_number(in));
-    if (format >= 7) point.run_up = in.varint();
-    if (point.run_up > point.run) in.fail();
+    const uint64_t run_up = format >= 7 ? in.varint() : 0;
+    if (run_up == 0) continue;
+    point.run_up_log = run_up % 2 == 1 ? in.fixed(sizeof(LogId)) : point.log;
+    point.run_up = run_up % 2 == 1 ? run_up / 2 : point.run - run_up / 2;
+    if (point.run_up_log == 0 ||
+        (point.run_up_log == point.log && (run_up % 2 == 1 || run_up / 2 > point.run)))
+      in.fail();
   }
   if (format >= 6) {
     read_since_format_6(in, place);

@@ -31,7 +31,13 @@ struct Place {
     bool written_off = false;  // The core has had a gap in place of its runs up to the present.
 
     int64_t first_sent = 0;  // A tagger's: the core's place for the first packet of `run`.
-    uint64_t run_up = 0;     // A tagger's: a count begins so many runs before `run`, so its tap keeps those.
+
+    // A tagger's, unless the log is 0: a count begins here, before `run`. So its tap keeps those runs.
+    LogId run_up_log = 0;
+    uint64_t run_up = 0;
+    std::pair<LogId, uint64_t> counted_from() const {
+      return run_up_log != 0 ? std::pair(run_up_log, run_up) : std::pair(log, run);
+    }
 
     LogId later_log = 0;  // If the core has gone on into one that continues `log`.
     LogId last_log() const { return later_log != 0 ? later_log : log; }
@@ -83,6 +89,11 @@ struct Place {
   std::map<decide::Source, Nanos> leaving;
 
   const Point* find(decide::Source source) const;  // Null if it was not one of the chain's.
+
+  // That source's log will be read from this run of a later one, which has the same clock. So it still dates
+  // the core, and the core has a gap up to that run.
+  void move_on(decide::Source source, LogId log, uint64_t run);
+
   decide::Source source(size_t index) const {
     return sources.empty() ? decide::Source{static_cast<uint8_t>(index)} : sources[index];
   }

@@ -352,16 +352,74 @@ TEST_P(LateNat, N5702_IsNotAccusedOfWhatItsWitnessMissed) {
   EXPECT_THAT(told(), IsEmpty());
 }
 
-TEST_F(Coarse, Open_N5700_TellsTheInjectionsJustAfterANewKey) {
-  Random random(1);
-  chain_.world.after(11'700 * kMillisecond, [&] { chain_.rotate_key(random); });
-  chain_.world.after(12 * kSecond, [&] { give_up(*chain_.verifier); });
-  for (uint32_t nth = 0; nth < 65; ++nth) {
-    chain_.deliver(4, PlayedChain::packet(1'000'000 + nth));
-    send(400 * kMillisecond, 2 * kMillisecond);
+// The settings change at one of several times, from long before the chain is given up until after. Meanwhile
+// each hop injects or drops packets. With a backlog, the last checkpoint is from before the change.
+enum class Change : uint8_t { kKey, kTwoKeys, kDelay, kKeyWithNat, kKeyWithDeafTap };
+class NewSettings : public testing::TestWithParam<std::tuple<Change, int, bool>> {
+ protected:
+  // Returns what the hops have done.
+  PlayedChain::Counts play(bool injects) {
+    const auto [change, phase, has_backlog] = GetParam();
+    const Nanos changed_at = (6200 + 900 * phase) * kMillisecond;
+    if (change == Change::kKeyWithDeafTap) chain_.deaf = 2;
+    if (change == Change::kDelay) chain_.set_max_delay(2 * kMillisecond);
+    chain_.world.after(changed_at, [=, this] {
+      change == Change::kDelay ? chain_.publish(random_) : chain_.rotate_key(random_);
+    });
+    if (change == Change::kTwoKeys)
+      chain_.world.after(changed_at + 1300 * kMillisecond, [this] { chain_.rotate_key(random_); });
+    if (change == Change::kKeyWithDeafTap)
+      chain_.world.after(changed_at + 4 * kSecond, [this] { chain_.catch_up(2); });
+    if (has_backlog) {
+      chain_.world.after(6 * kSecond, [this] { chain_.verifier->pause(); });
+      chain_.world.after(12 * kSecond, [this] { chain_.verifier->resume(); });
+    }
+    chain_.world.after(12'001 * kMillisecond, [this] { give_up(*chain_.verifier); });
+    const std::array names{"tagger>firewall", "firewall", "firewall>ids", "ids",
+                           "ids>dpi",         "dpi",      "dpi>exit"};
+    PlayedChain::Counts done;
+    std::optional<size_t> drops_at;
+    chain_.play = [&](size_t hop, const Datagram& datagram) {
+      if (hop == drops_at) return std::exchange(drops_at, std::nullopt).has_value();
+      // So each hop has packets inside when its taps change.
+      const bool translates = change == Change::kKeyWithNat && hop == PlayedChain::kFirewall;
+      chain_.deliver(hop, translates ? PlayedChain::packet(PlayedChain::serial(datagram), 20001) : datagram,
+                     30 * kMillisecond);
+      return true;
+    };
+    for (uint32_t nth = 0, sent = 0; nth < 130; ++nth) {
+      const size_t hop = nth % 2 == 0 ? 0 : 1 + nth / 2 % 6;
+      injects ? chain_.deliver(hop, PlayedChain::packet(1'000'000 + nth, 7)) : void(drops_at = hop);
+      ++done[std::string(injects ? "inject " : "drop ") + names.at(hop)];
+      chain_.send([&](uint32_t) { return PlayedChain::packet(sent++); }, 2 * kMillisecond,
+                  200 * kMillisecond);
+    }
+    chain_.world.run_for(kSecond);
+    chain_.play = [](size_t, const Datagram&) { return false; };
+    EXPECT_EQ(service_of(*chain_.verifier).stats().backlogs_skipped, 1);
+    return done;
   }
-  const PlayedChain::Counts told = chain_.findings();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(told, ElementsAre(Pair("inject ids>dpi", 65))), "");
+
+  Random random_{1};
+  PlayedChain chain_{1,
+                     std::get<0>(GetParam()) == Change::kKeyWithNat ? std::vector<std::string>{"nat"}
+                                                                    : std::vector<std::string>{},
+                     [](pb::Chain& settings) { settings.mutable_functions(0)->set_may_drop(false); }};
+};
+INSTANTIATE_TEST_SUITE_P(, NewSettings,
+                         testing::Combine(testing::Values(Change::kKey, Change::kTwoKeys, Change::kDelay,
+                                                          Change::kKeyWithNat, Change::kKeyWithDeafTap),
+                                          testing::Values(0, 3, 5, 6, 8), testing::Bool()));
+
+TEST_P(NewSettings, N5700_HideNoInjectionFromACount) {
+  const PlayedChain::Counts done = play(true);
+  chain_.findings();
+  EXPECT_EQ(told_in(chain_.saved().verdicts), done);
+}
+
+TEST_P(NewSettings, N5700_HideNoDropFromACount) {
+  const PlayedChain::Counts done = play(false);
+  EXPECT_EQ(chain_.findings(), done);
 }
 
 // The links drop single packets, at another phase in each case, through the seams of one spell or of many. In
@@ -668,6 +726,68 @@ TEST_P(CoarseHistories, AccuseOnlyTheLinksThatTamperWhileInstancesChange) {
   rig.finish();
   EXPECT_THAT(told_in(rig.verdicts()), testing::Each(Pair("drop ids>exit", testing::Le(12))));
   EXPECT_LT(rig.lag(), 2 * kSecond);
+}
+
+// The last link drops packets while the verifier is paused. Then the chain changes, and is given up.
+class BacklogBeforeAChange : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(, BacklogBeforeAChange, testing::Range(0, 8));
+
+TEST_P(BacklogBeforeAChange, N5700_IsCounted) {
+  NetworkRig rig(1, {{"tagger"}, {.name = "fw", .instances = 3}, {"ids"}, {"exit"}}, 2000);
+  rig.steer(1, {0});
+  rig.list(1, {0, 1});
+  rig.run_traffic(45 * kSecond);
+  rig.verifier().pause();
+  for (int nth = 0; nth < 3; ++nth) {
+    rig.run_traffic(300 * kMillisecond);
+    rig.tamper({Kind::kDrop, nth == 0 ? 2 : 3});
+  }
+  rig.run_traffic(4 * kSecond);
+  const auto may_drop = [](pb::Chain& chain) { chain.mutable_functions(1)->set_may_drop(true); };
+  const auto new_path = [](pb::Chain& chain) { chain.set_new_dscp(true); };
+  const std::array<std::function<void()>, 8> changes{
+      [&] { rig.change_key(); },       [&] { rig.change(may_drop); },
+      [&] { rig.change(new_path); },   [&] { rig.list(1, {0}); },
+      [&] { rig.list(1, {0, 1, 2}); }, [&] { rig.remove(); },
+      [&] { rig.tap(1, 1).kill(); },   [&] { rig.tap(1, 1).kill(), rig.change(new_path); }};
+  changes.at(GetParam())();
+  rig.run_traffic(kSecond);
+  rig.verifier().resume();
+  rig.run_traffic(kMillisecond);
+  give_up(rig.verifier());
+  rig.run_traffic(25 * kSecond);
+  EXPECT_EQ(service_of(rig.verifier()).stats().backlogs_skipped, 1);
+  EXPECT_EQ(service_of(rig.verifier()).stats().chains_coarse, 0);
+  PlayedChain::Counts told = told_in(rig.verdicts());
+  // An instance that has lost its log may have had any packet of its links.
+  if (GetParam() >= 6) told.try_emplace("drop fw>ids", 1);
+  EXPECT_THAT(told, ElementsAre(Pair("drop fw>ids", 1), Pair("drop ids>exit", 2)));
+}
+
+// The firewall drops one packet in each 100 ms, while it gets or loses leave for that at 9.5 s.
+TEST(CoarseFunctions, N5700_OneIsHeldToThePermissionsOfItsTime) {
+  for (const bool gains : {false, true}) {
+    PlayedChain chain(1, {},
+                      [&](pb::Chain& settings) { settings.mutable_functions(0)->set_may_drop(!gains); });
+    Random random(1);
+    chain.world.after(9500 * kMillisecond, [&] {
+      chain.set_may_drop(gains);
+      chain.publish(random);
+    });
+    chain.world.after(6 * kSecond, [&] { chain.verifier->pause(); });
+    chain.world.after(12 * kSecond, [&] { chain.verifier->resume(); });
+    chain.world.after(12'001 * kMillisecond, [&] { give_up(*chain.verifier); });
+    chain.play = [&](size_t hop, const Datagram& datagram) {
+      const uint32_t serial = PlayedChain::serial(datagram);
+      if (hop != PlayedChain::kFirewall || serial % 100 != 0 || serial < 7000 || serial >= 12'000)
+        return false;
+      // It lets go some that it was right to block.
+      if (serial == (gains ? 11'000 : 8000)) chain.deliver(hop, datagram, 5 * kSecond);
+      return serial < 9000 || serial >= 10'000;
+    };
+    chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, kMillisecond, 25 * kSecond);
+    EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop firewall", 20))) << gains;
+  }
 }
 
 TEST(CoarseNetwork, N4150_TellsDropsBetweenBusyInstances) {

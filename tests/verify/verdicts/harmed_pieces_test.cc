@@ -125,6 +125,29 @@ TEST(HarmedPieces, ARewrittenFragmentSpoilsItsBlock) {
   EXPECT_FALSE(is_vouched_for(block_of_first_segment({wrapped(fragment)}, {"normalize"})));
 }
 
+TEST(HarmedPieces, N5701_AFunctionCannotSpoilAnyOfThemWhileTheChainIsCounted) {
+  constexpr size_t kChecksum = packet::kVxlanSize + 50;
+  for (const uint32_t spoilt : {0, 25, 75, 100}) {
+    PlayedChain chain(1, {"normalize"});
+    chain.play = [&](size_t hop, const Datagram& datagram) {
+      if (hop != PlayedChain::kFirewall || shape_of(datagram).seq != 95'000) return false;
+      for (uint32_t at = 0; at < 100; at += 25) {
+        Datagram piece = segment(95'000 + at, 95'025 + at);
+        if (at == spoilt) piece[kChecksum] ^= 0x55;
+        chain.deliver(hop, piece);
+      }
+      return true;
+    };
+    verify::VerifierService& service = chain.verifier->program<SimVerifier>()->service;
+    chain.verifier->after(7500 * kMillisecond, [&] { service.give_up_backlog(1); });
+    chain.verifier->after(11 * kSecond, [&] { EXPECT_EQ(service.stats().chains_coarse, 1); });
+    chain.send([](uint32_t nth) { return segment(100 * nth, 100 * nth + 100); }, kGap, 20 * kSecond);
+    EXPECT_EQ(chain.findings(),
+              (spoilt < 100 ? PlayedChain::Counts{{"inject firewall", 1}} : PlayedChain::Counts()))
+        << spoilt;
+  }
+}
+
 TEST(HarmedPieces, AFunctionCannotSpoilAnyOfThem) {
   constexpr size_t kChecksum = packet::kVxlanSize + 50;
   for (const uint32_t spoilt : {0, 25, 75}) {
