@@ -49,6 +49,40 @@ Each row is one run of five minutes, on four cores of the same VM. Other builds 
 - **What the fourth row lacks** of 100%: the run's last round, which nothing carries (0.17%); the round before the new key (0.18%); the last round of a server whose guests have all stopped (0.07%); and `timing_noise` (0.14%).
 - A tagger held nothing for 0.1 s whenever a port went, lest later frames pass held ones. A port that has gone has none. Without that rest `timing_noise` fell from 2,990 packets to 962 and 1,899, under loads that differed.
 
+## Meeting the goals
+
+Each row is one run of five minutes with 600 port changes, on four cores. Other builds and tests shared the kernel, and in the first three rows those cores too. No run had a wrong verdict.
+
+| Build | Seed | Load | Coverage | Deeds untold | Needless critical | `status` healthy |
+|---|---|---|---|---|---|---|
+| eba5e3e6 | 8 | 25 to 65 | 96.3% | 4 of 1,256 | 1 | no |
+| N5304's lists, N5306, N6350 | 8 | 80 to 100 | 92.4% | 5 of 1,241 | 0 | no |
+| The same | 101 | 35 to 55 | 87.8% | 10 of 1,117 | 0 | no |
+| The same | 102 | 35 | 99.3% | 1 of 1,192 | 0 | no |
+| The exit attaches before the tagger's second program | 103 | 35 to 45 | 97.1% | 5 of 1,110 | 0 | no |
+| The same | 104 | 45 | 99.6% | 0 of 1,244 | 0 | yes |
+
+So the goals can be met, but not reliably beside other users of the lock on all interfaces. **What each step gained by itself is not known:** the machine differed more between runs than the builds did.
+
+- **The first row** had [N5306](bugs/N5306-reloaded-tap-doubts-a-reused-name.md) at its reload, [N6350](bugs/N6350-a-copy-and-a-drop-read-as-modify.md), and four spells of blindness. Neither bug came again, and every reload since went on with its logs.
+- **Every other untold deed** was in a spell when a guest server's taps were blind or silent ([N5304](bugs/N5304-taps-stall-at-a-port-change.md)). In seed 8's second run we made and removed 130 namespaces beside it, and traced one tap for 15 s.
+  Seed 103 had two spells. The second came as we removed a dozen namespaces, and the first as its eight guests started together. Its other four minutes had none. What held the lock in seeds 101 and 102 was not traced.
+- **The taps hold that lock themselves.** A grace period took 26 ms at the median and 206 ms at most, over 15 s at a load of 38. The tagger's two could both come before the exit's one, while a guest speaks after 0.1 to 0.5 s.
+  Once the tagger no longer listed interfaces first, it was the exit that lost most races. So the tagger now pauses for 3 ms between its two.
+- **What seed 104 lacks** of 100%: `timing_noise` (0.13%), and rounds that nothing carried (0.31%), of which two thirds were the run's last.
+- "Cannot look for an interface: No such device" is, by reading, a port that went before a stalled tap could attach.
+
+| Not built | Why, by reading |
+|---|---|
+| Give a new port `clsact`, whose filters wait for no grace period | Linux stops a running interface for that, and a frame that it lost would accuse the link. |
+| Do so while the port is still down | Its guest is not yet known, and libvirt's own `ingress` qdisc could then not be added. |
+| Attach first, and fill the map once the guest is known | The program would count frames that it had not logged, so the counts would prove nothing. |
+
+## `make pilot`
+
+On two busy cores, 15 of eba5e3e6's 17 scenarios passed. `scale-out` had 1 s of `tap_blind` as its instance joined ([N4664](bugs/N4664-joiner-excuses-its-link.md)), and passed when run again.
+`geneve` failed twice in three runs: by `timing_noise`, and by drops at `ips`. Its switch runs in user space inside that hop. Stopped for 0.5 s, it lost frames at its socket, and the same finding came. So those drops were probably real, though that run's counters were not kept.
+
 ## An idle server
 
 A packet is lost once later ones have overtaken it on the way to every instance. While one server's guests were idle, each drop therefore waited 3 s ([N5301](bugs/N5301-idle-exit-holds-up-the-chain.md)).

@@ -38,4 +38,9 @@ The control plane had room: group 0's busiest replica took 0.35 cores, the busie
 
 **What made it easier than a real fleet.** 88% of packets were on 117 servers, in trains, and only 240 chains crossed machines. The other 5,900 servers had about 400 packets/s each.
 
+**Ports that change.** `fleet init --port-changes` gives every chain a set, and puts rows and tap devices on the measured chains' own taps. So the checker is unchanged, and any blindness counts against coverage.
+The guests are silent, which is easier than a real cloud: no race to a new port can be lost. To move a chain's traffic between ports would need another station, which is what `bench cloud` is.
+One rehearsal had five hosts as namespaces on four busy cores, with 8,000 packets/s and 2 changes a second on each of four. It made 221 changes in 30 s, and none failed. It had no wrong verdict, and 95.2% timely coverage.
+An earlier one had 99.1%, but the lab named the wrong server there, so no port came. All five hosts shared one kernel's lock ([N5304](bugs/N5304-taps-stall-at-a-port-change.md)), so neither says what ports cost.
+
 **What preparing it found.** Adding all the chains at once stalls group 0 ([N1910](bugs/N1910-apply-stalls-group-0.md)), so the lab adds them a few servers at a time.

@@ -30,6 +30,11 @@ The study took a dead port's last counters from `RTM_DELLINK`. As we read veth's
 
 Linux takes an interface out of its lists before it takes the programs off. So the tap first asks which hooks are off, and only then whose interfaces have gone. In the other order, a port that went between the two would read as a program that was removed.
 
+## Sixty-four servers
+
+`tests/pilot/many-servers.sh` has one two-way chain on 64 servers, each a namespace with its own tagger and exit. In its one run, on four busy cores, 46,051 packets were clean. 844 were only `intact`, which is about what the 56 quiet guests sent.
+All 128 drops were told, with each guest's server or address, and honest traffic had no finding. No port changed meanwhile, and all shared one clock.
+
 ## Rows
 
 A tap needs points to be in the kernel, and directions, link talk and the check of addresses all go by them. So a row carries no stage or direction, as the study had it. The settings have a point for a whole set, `ports/web:rx`, and a row fills in the name and addresses. No rule about settings had to change.

@@ -20,4 +20,4 @@ A link that forges a packet to both hosts has two findings and one label.
 
 **What it costs.** A switch that blocks a whole connection, or all of them, in bad faith raises only a minor incident. So does one that aims at a connection with one packet a block. That is why no link is switched by default.
 
-**Tests.** `Switched.*`, `Causes.WhatASwitchDoes*`, and `tests/pilot/ovn.sh`. That has one hypervisor, so `tc` makes the migration's copies there. OVN's own copying between two was not run.
+**Tests.** `Switched.*`, `Causes.WhatASwitchDoes*`, and `tests/pilot/ovn.sh`. That has two hypervisors, and OVN itself makes the migration's copies, by `requested-chassis`.

@@ -12,4 +12,6 @@ Class: TEST
 **Fix.** The example does what the manual tells a provider to: each port is on a Linux bridge of its own, which a veth joins to the switch. Its checks and the chain's settings are unchanged.
 A neighbour would not have helped, since it would be behind the same switch. OVN on the kernel's datapath is still not tested.
 
+`make pilot` also runs it with the ports right on the switch, where `intact` counts.
+
 **Test.** `PILOT_TIMING=1 tests/pilot/ovn.sh`, as `make pilot` runs it.

@@ -8,6 +8,8 @@ Class: CAUTIOUS
 **Cause.** `Watcher::tell_births` makes a doubt of the whole side, and bounds it by the bytes, as if one frame of 1,400 bytes were 1,358 merged packets. The doubt names no port, so it falls on other guests too, for up to 3 s.
 A tap is that late only if the guest speaks at once, or if Linux's lock on all interfaces is held for long.
 
+One lost race cost `bench cloud` 1.3 s of the whole chain, in both directions. A tighter count would not shorten that, since even one unlogged frame may be of any connection.
+
 **Until then.** `port wait` before the guest starts or the switch is bound avoids it.
 
 **Plan.** Let the doubt carry the port's Ethernet addresses, which a verifier does not know of a packet today.

@@ -1,25 +1,21 @@
-# N5304: On a heavily loaded machine, the taps of a server whose ports change sometimes fall silent for seconds.
+# N5304: While something else keeps Linux's lock on all interfaces busy, the taps of a server whose ports change fall silent for seconds.
 
 Status: open
 Class: CAUTIOUS
 
-**Found by.** `bench cloud`, two or three times in three of its runs of five minutes, at a load of 50 to 120 on 32 cores. [bench-cloud.md](../bench-cloud.md) has the runs.
+**Found by.** `bench cloud`, on a machine where other tests made and removed network namespaces. [bench-cloud.md](../bench-cloud.md) has the runs.
 
-**How it showed.** A tagger and an exit lost the race to a new port ([N5303](N5303-a-missed-frame-doubts-the-whole-side.md)). At worst the verifier went on without the tagger, and its blocks read `no_evidence`. One spell cost up to 1.5% of a run's coverage, and three deeds.
+**How it shows.** A tagger and an exit lose the race to a new port ([N5303](N5303-a-missed-frame-doubts-the-whole-side.md)). At worst the verifier goes on without them, and their blocks read `no_evidence`. One spell costs up to 1.5% of a run's coverage, and three deeds.
 
 **Cause.** The thread that reads the ring and answers pulls also asks Linux about interfaces, and so waits for the lock that all network namespaces share. One port change makes a series of such calls, and each waits anew.
-The taps' kernel stacks were sampled through 200 s of `bench cloud --seed 8`, at a load of 120 to 155. That thread was blocked 21 times for over 0.25 s, and for 0.98 s at most. No spell of several seconds came.
+The taps add to that themselves: each attachment to tcx holds the lock for a grace period, and a port without `clsact` needs three.
 
-| Where it waited | Of 224 samples |
-|---|---|
-| Listing all interfaces | 123 |
-| Asking about one | 32 |
-| Asking tcx for its programs | 28 |
-| Other lists, of queues or filters | 26 |
-| Attaching and the rest, with grace periods | 15 |
+**Mended.** Of 224 samples of that thread's waits, 123 were in the tagger's lists of all interfaces. `RoomWatch` now makes those on another thread. The tagger also asked about each of its own devices at any interface's news, and now does only if the news names one.
 
-By reading, the lists of all interfaces are those of `Gates::look_for_room`. A tagger makes them at any interface's news, and rests after them by its CPU time, which a wait does not add to.
+**What is left.** By reading, an exit still makes about 11 calls before its program runs, and a tap about 25 for each birth. The audit's thread makes two for each hook in each round, and no log is complete beyond the audit. So another thread for attaching would not be enough.
 
-**Plan.** Find the room on the auditor's thread, which would take away over half of these waits. A hold must then be no larger than a new queue allows until the answer has come.
+**Until then.** Give ports `clsact` as they are made. A filter waits for no grace period.
 
-**Test.** None but `bench cloud`.
+**Plan.** Attach on another thread, and read the links' counts without that lock.
+
+**Test.** `RoomWatchTest.N5304_*` for the mended part. None but `bench cloud` for the rest.
