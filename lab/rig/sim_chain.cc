@@ -48,4 +48,8 @@ void record_change(pb::ChainRecord& record, pb::Chain& changed, Nanos wall) {
   changed = record.chain();
 }
 
+SimVerifier::SimVerifier(Runtime& runtime, MemoryLedger& ledger, bool spills)
+    : sink(runtime, ledger),
+      service(runtime, sink, {}, {{spills ? 1U : 0U, std::bind_front(&Runtime::offload, &runtime)}, 0}) {}
+
 }  // namespace cw::lab
