@@ -55,6 +55,47 @@ TEST_P(NextOwner, ThoseThatAreNotListedHideNoReplay) {
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, NextOwner, testing::Values(7000, 10'000, 13'500));
 
+// The last link copies a packet, and so much later drops another. Returns whether that reads "or modify".
+// An heir comes just after the drop, and its taps' answers are slow, so it places their clocks roughly.
+bool drop_may_be_a_change(Nanos gap, bool by_an_heir) {
+  PlayedChain chain;
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    if (hop != PlayedChain::kLastLink || PlayedChain::serial(datagram) < kFirstHeld) return false;
+    if (PlayedChain::serial(datagram) > kFirstHeld) return true;
+    chain.deliver(hop, datagram);
+    chain.deliver(hop, PlayedChain::packet(kFirstHeld + 2, 5000));
+    return true;
+  };
+  chain.world.after(kSecond, [&] { chain.send(PlayedChain::packet(kFirstHeld, 5000)); });
+  chain.world.after(kSecond + gap, [&] {
+    chain.send(PlayedChain::packet(kFirstHeld + 1, 6000));
+    if (!by_an_heir) return;
+    chain.world.network().filter = [](const sim::Packet& sent) {
+      return sent.is_reply ? 40 * kMillisecond : 0;
+    };
+    chain.verifier->restart();
+  });
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, 2 * kMillisecond, 7 * kSecond);
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop dpi>exit", 1), Pair("inject dpi>exit", 1))) << gap;
+  return std::ranges::any_of(chain.saved().verdicts, [](const Verdict& verdict) {
+    return std::ranges::any_of(verdict.findings, [](const Finding& found) {
+      return found.kind == Kind::kDrop && !found.others.empty();
+    });
+  });
+}
+
+TEST(NewOwner, N5451_ADropsOtherReadingTurnsOnTheOwnerOnlyAtItsEdge) {
+  std::vector<Nanos> differing_ms;
+  for (Nanos gap = 2800 * kMillisecond; gap <= 3500 * kMillisecond; gap += 20 * kMillisecond) {
+    const bool by_first = drop_may_be_a_change(gap, false);
+    const bool by_heir = drop_may_be_a_change(gap, true);
+    EXPECT_TRUE((by_first && by_heir) || gap > verify::kStallLimit) << gap;
+    if (by_first != by_heir) differing_ms.push_back(gap / kMillisecond);
+  }
+  RecordProperty("differing_ms", testing::PrintToString(differing_ms));
+  EXPECT_THAT(differing_ms, testing::Each(testing::Le(3400)));
+}
+
 TEST(NewOwner, N4691_IsBehindOnlyOnceItHasHadTheChainForThatLong) {
   for (const bool is_cut_off : {false, true}) {
     PlayedChain chain(1, {}, [](pb::Chain& settings) { settings.set_added_at(1); });
