@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numbers>
 #include <numeric>
+#include <span>
 
 namespace cw::timing {
 namespace {
@@ -36,6 +37,39 @@ constexpr float kRecentMemory = 128;
 constexpr float kRecentTime = 2e6;
 constexpr int64_t kFar = 8000;  // From the usual delay. The histogram reaches no further.
 constexpr std::array<float, 5> kBlur = {0.054F, 0.244F, 0.404F, 0.244F, 0.054F};
+
+constexpr float kDust = 1e-9F;  // Keeps empty bins clear of subnormal numbers.
+
+// A written weight is a byte: so many steps to an octave, from 2^-12 to 2^9.
+constexpr float kStepsInOctave = 12;
+constexpr float kLeastWeight = 0x1p-12F;
+constexpr float kLeastWrittenShare = 1.0F / 512;
+constexpr size_t kMostWrittenConnections = 32;
+constexpr int64_t kFarthest = int64_t{1} << 53;
+
+// A count, and then the place and the excess of each weight that is well above its base.
+void write_excess(Writer& out, std::span<const float> weights, std::span<const float> bases, float total) {
+  std::string bytes;
+  const float least = std::max(total * kLeastWrittenShare, kLeastWeight);
+  for (size_t place = 0; place < weights.size(); ++place) {
+    const float excess = weights[place] - (bases.empty() ? 0 : bases[place]);
+    if (excess < least) continue;
+    bytes += static_cast<char>(place);
+    bytes +=
+        static_cast<char>(std::min(std::lround(kStepsInOctave * std::log2(excess / kLeastWeight)), 255L));
+  }
+  out.varint(bytes.size() / 2);
+  out.raw(bytes.data(), bytes.size());
+}
+
+// Adds those to the bases, and returns the total.
+float read_excess(cw::Reader& in, std::span<float> weights) {
+  for (size_t left = std::min(in.count(), weights.size()); left > 0; --left) {
+    float& weight = weights[in.fixed(1) % weights.size()];
+    weight += kLeastWeight * std::exp2(static_cast<float>(in.fixed(1)) / kStepsInOctave);
+  }
+  return std::reduce(weights.begin(), weights.end());
+}
 
 double scale_of(size_t scale) { return kNarrowest * std::pow(kScaleStep, scale); }
 
@@ -209,7 +243,6 @@ void PathModel::learn(int64_t left, const Exit& exit) {
 
 void PathModel::remember(int64_t delay, int64_t pause) {
   const float kept = 1 - std::clamp(static_cast<float>(pause) / kRecentTime, 1 / kRecentMemory, 0.5F);
-  constexpr float kDust = 1e-9F;  // Keeps empty bins clear of subnormal numbers.
   for (float& bin : recent_) bin = bin * kept + kDust;
   recent_total_ = recent_total_ * kept + 1;
   const uint64_t first = ((delay + (1 << kBinShift) / 2) >> kBinShift) - kBlur.size() / 2;
@@ -218,6 +251,42 @@ void PathModel::remember(int64_t delay, int64_t pause) {
 
 std::optional<int64_t> PathModel::usual_delay() const {
   return usual_.known() ? std::optional(usual_.value()) : std::nullopt;
+}
+
+void PathModel::write(Writer& out) const {
+  usual_.write(out);
+  out.zigzag(last_left_);
+  out.zigzag(last_delay_ - usual_.value());
+  out.fixed(std::lround(drain_ / kDrainStep), 1);
+  for (size_t at = 0; at < kContexts; ++at)
+    write_excess(out, trust_[at].counts, priors()[at].counts, trust_[at].total);
+  write_excess(out, recent_, {}, recent_total_);
+  const auto is_set = [](const Remembered& each) { return each.tag != 0 || each.delay != 0; };
+  const size_t count = std::ranges::count_if(connections_, is_set);
+  if (count > kMostWrittenConnections) return out.varint(0);
+  out.varint(count);
+  for (const Remembered& each : connections_) {
+    if (!is_set(each)) continue;
+    out.fixed(each.tag, sizeof(Tag));
+    out.zigzag(static_cast<int32_t>(each.delay - static_cast<uint32_t>(usual_.value())));
+  }
+}
+
+PathModel PathModel::read(cw::Reader& in) {
+  PathModel path;
+  path.usual_ = UsualDelay::read(in);
+  path.last_left_ = std::clamp(in.zigzag(), -kFarthest, kFarthest);
+  path.last_delay_ = path.usual_.value() + std::clamp(in.zigzag(), -kFarthest, kFarthest);
+  path.drain_ = std::min(static_cast<float>(in.fixed(1)) * kDrainStep, 1.0F);
+  for (Trust& trust : path.trust_) trust.total = read_excess(in, trust.counts);
+  path.recent_.fill(kDust);
+  path.recent_total_ = read_excess(in, path.recent_);
+  for (size_t left = in.count(); left > 0; --left) {
+    const auto tag = static_cast<Tag>(in.fixed(sizeof(Tag)));
+    path.connections_[tag % path.connections_.size()] = {
+        tag, static_cast<uint32_t>(path.usual_.value()) + static_cast<uint32_t>(in.zigzag())};
+  }
+  return path;
 }
 
 }  // namespace cw::timing

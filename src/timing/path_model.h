@@ -37,6 +37,11 @@ class PathModel {
   std::optional<uint32_t> noise_us() const { return usual_.noise_us(); }
   bool is_rough() const { return usual_.is_rough(); }
 
+  // A few hundred bytes in place of 7 KB: weights are rounded to 3%, and the smallest are left out, as are
+  // the connections if there are many. Any bytes are read as a model whose densities are finite and above 0.
+  void write(Writer& out) const;
+  static PathModel read(cw::Reader& in);
+
   static constexpr size_t kScales = 12;  // Widths of bell curve round each guess.
 
  private:

@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/wire.h"
+
 namespace cw::timing {
 
 // A path's delay and its noise while nothing on it stands still. Times are in microseconds.
@@ -23,6 +25,10 @@ class UsualDelay {
 
   // It has much noise, or many of its packets are late.
   bool is_rough() const;
+
+  // All but a streak of late or early packets. No bytes are read as a number that add() could not give.
+  void write(Writer& out) const;
+  static UsualDelay read(cw::Reader& in);
 
  private:
   float reach() const;

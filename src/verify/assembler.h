@@ -79,6 +79,7 @@ class Assembler {
   size_t untimed_packets() const { return untimed_packets_; }
 
   MacReader& macs() { return macs_; }
+  std::string lesson() const;  // As in MacReader, for the oldest round that awaits its verdicts.
 
  private:
   // A run that has been dealt, and whose timing has not been read.

@@ -239,6 +239,7 @@ bool read_own_part(Reader& in, uint8_t format, size_t points, Checkpoint& checkp
   });
   if (format < 7) checkpoint.told_drops.since = kUnlistedDropsBefore;
   if (format >= 7 && (parts & kToldDrops) != 0) checkpoint.told_drops = read_told_drops(in);
+  if (format >= 7) checkpoint.lesson = in.text();
   return (parts & kOthers) != 0;
 }
 
@@ -366,6 +367,7 @@ std::string encode(const Checkpoint& checkpoint) {
     out.zigzag(counted.time);
   });
   if ((parts & kToldDrops) != 0) write_told_drops(out, checkpoint.told_drops);
+  out.text(checkpoint.lesson);
   write_list(out, checkpoint.others, [&](const Checkpoint& other) { bytes += encode(other); });
   return bytes;
 }

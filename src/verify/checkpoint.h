@@ -82,6 +82,7 @@
 //   entered, the hop (plus 128 for injections) and the packets; then such a list of what a count has told
 //   ahead | milliseconds from the count's present, or else the core's. Without the list, none was told in 4
 //   s.
+// - from format 7, what earlier MACs taught of the path | a text, as `MacReader::lesson_before` writes it
 //
 // Notes:
 // - which parts follow | 1 byte: 1 findings, 2 policy drops, 4 a doubt, 16 counts; 8 says that a packet was
@@ -191,6 +192,7 @@ struct Checkpoint {
   decide::Place doubted_until = 0;  // The blocks that began before this may lack notes.
   std::vector<LooseFinding> findings;
   std::vector<Stray> strays;
+  std::string lesson;  // As in MacReader.
 
   // As in `place`, if any is set, and on its tap's clock. What the tap missed up to then has its strays.
   std::vector<Nanos> recorded_until;
@@ -199,7 +201,7 @@ struct Checkpoint {
 
   ClockNote clocks;  // The ChainList keeps it, since a ChainVerifier knows no clock.
 
-  std::vector<Checkpoint> others;  // For each further tagger, only its members from `now` to `strays`.
+  std::vector<Checkpoint> others;  // For each further tagger, only its members from `now` to `lesson`.
 
   // If there are any, the logs have been counted beyond `place`. A replay passes over that as if it were
   // lost.

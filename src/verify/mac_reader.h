@@ -52,10 +52,24 @@ class MacReader {
 
   Feedback take_feedback();
 
+  // What the MACs of the rounds that end before this run have taught of the path, for a replay to begin with.
+  // It is empty if nothing.
+  std::string lesson_before(LogId log, uint64_t run) const;
+  void inherit(std::string_view lesson);  // Before the first log. One that is damaged is ignored.
+
  private:
+  // The model of the path once the MAC of the round that ends with `run` had been read. Only a later round
+  // may use it: a bet is fair only if its stakes owe nothing to the symbols that it is on.
+  struct Lesson {
+    LogId log = 0;
+    uint64_t run = 0;
+    std::string path;  // A byte for `last_showed_`, and the model.
+  };
+
   struct Queued {
     std::shared_ptr<SpellCarry> carry;
     bool spoiled;
+    uint64_t run;
   };
 
   // The packets since the last round.
@@ -69,6 +83,7 @@ class MacReader {
   void note_losses(const TimedRun& run);
   void report_passage(uint64_t round);
   void add_report(const timing::Report& report);
+  void begin(const Queued& queued);
   void finish(const Queued& queued);
   void note_report(const SpellCarry& carry);
 
@@ -91,6 +106,8 @@ class MacReader {
   timing::OverflowWatch overflows_;
   std::unique_ptr<timing::PathModel> path_;  // Null until a round ends.
   std::unique_ptr<LegacyLanes> legacy_;      // Null unless the manifest is an old one.
+  std::vector<Lesson> lessons_;              // The last few of this log.
+  Lesson inherited_;                         // Until it is used.
   Feedback feedback_;
   timing::Report reported_;
   bool last_showed_ = false;
