@@ -420,7 +420,7 @@ TEST_P(GatesTest, MoreSpellsAtOnceGetMoreQueues) {
   wait_until([&] {
     for (const auto& [id, schedule] : chains) send({id});
     watcher->drain(sink);
-    return if_nametoindex("cwhold8") != 0;
+    return if_nametoindex("cwhold12") != 0;
   });
   expect_all_in_order();
 }
