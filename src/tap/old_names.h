@@ -29,6 +29,9 @@ class OldNames {
     if (names_.may_have(packet.former.digest)) names_.add(packet.digest);
   }
 
+  // For one that enters, so that pass() finds its word in the cache.
+  void prefetch_for(const packet::Digested& packet) const { names_.prefetch_for(packet.digest); }
+
   // It entered at that time, and has not left a moment later.
   void add(const packet::Digested& packet, Nanos time) {
     if (time >= next_look_) look(time);

@@ -143,6 +143,7 @@ void Witness::enter(Bytes frame, const packet::Digested& packet, Nanos time, Nan
     old_names_->rename(packet);
   if (old_names_ && FrailNames::is_frail(packet, settings_.low_ttl + kMostRouters)) [[unlikely]]
     old_names_->add_frail(packet, time);
+  if (old_names_) old_names_->prefetch_for(packet);
   if (lister_) return lister_->enter(packet, family, time);
   ++inside_;
   inside_sum_ += packet.digest;
