@@ -23,7 +23,21 @@ So a CPU can nearly always give way, and taking over is gone, with its handshake
 - **Fillers had tickets,** and only the frame with the last ticket has a fence sent after it. So a spell that was ended with no frame behind its fillers had no fence. The old code had that too, and hid it behind its 50 ms.
   We took it for the cause of P9's test failing. It was not: the socket's lock was.
 - **Parking ran out of queues,** in 1 of 4 tries of that test, since one that has been ended rests for 5 ms. A parked frame may now take a resting one.
+  Real TCP through three functions then still distrusted its chain in 2 of 4 runs. We took that for the same, since the tagger had 4 queues and wanted 10 within a second. Four are now kept for parking.
 - **A plug cannot be a filler's seed,** since an `ifb` flags it so that it skips the hub's action. The spell is ended from the fences' hook.
+
+## What still spins
+
+No default was to spin for over 100 µs. **That is still missed.** These are all the waits in three runs of one TCP stream of 7.5 to 8.3 Gbit/s, of 3 s each, on eight cores.
+
+| Run | Under 0.1 ms | To 0.3 | To 1 | To 3 | Longer | Of one core |
+|---|---|---|---|---|---|---|
+| 1 | 88 | 40 | 5 | 1 | 0 | 0.4% |
+| 2 | 159 | 73 | 31 | 0 | 0 | 1.0% |
+| 3 | 138 | 62 | 28 | 4 | 3 | 2.3% |
+
+Half of those over 0.1 ms found room in the other's queue, and so waited only for a release. A release of 128 packets takes about that long, so a frame that must follow it cannot wait less unless it is parked.
+To park costs as much CPU, adds 0.5 ms, and in a stream draws further parks. The other half waited for a full spell's end. To end it from afar is to take the queue over, which was N1480.
 
 ## What it costs
 
