@@ -12,6 +12,6 @@ No outcome or finding was wrong. With no crash the count is exact.
 It places the clocks anew, and may put one in the block after the one that has told it.
 
 **Rule.** A verdict that counts a function's own packets is saved with a checkpoint, as one with a finding is. That made all 150 runs exact, and two real ones.
-It was first reverted for [its cost](N5802-own-packets-cost-a-checkpoint.md), and then taken after all, since a right answer comes first.
+It was first reverted for [its cost](N5802-own-packets-cost-a-checkpoint.md), and then taken after all, since a right answer comes first. A count in the mark has since replaced it.
 
 **Test.** `OwnPackets.N5801_*`, which was the expected failure.

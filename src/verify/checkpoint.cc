@@ -12,6 +12,7 @@ namespace {
 constexpr uint8_t kMarkFormat = 2;
 constexpr uint8_t kSeveralMarksFormat = 3;  // Its taggers have the numbers 0, 1 and so on.
 constexpr uint8_t kNumberedMarksFormat = 4;
+constexpr uint8_t kSendsMarksFormat = 5;  // Each tagger's numbers end with its `sends`.
 constexpr uint8_t kCheckpointFormat = 7;
 
 constexpr Nanos kLongestOpen = 1600 * kMillisecond;
@@ -220,6 +221,7 @@ bool read_own_part(Reader& in, uint8_t format, size_t points, Checkpoint& checkp
     checkpoint.open_since = checkpoint.now - read_time(in, kFarthestFromNow / kMillisecond) * kMillisecond;
   }
   checkpoint.doubted_until = static_cast<decide::Place>(in.varint());
+  if (const uint64_t sends = format >= 7 ? in.varint() : 0; sends > 0) checkpoint.sends = sends - 1;
   read_list(in, (parts & kBlocks) != 0, checkpoint.blocks, [&] {
     const uint64_t head = in.varint();
     const std::optional<Tag> tag = (head & 1) != 0 ? std::optional<Tag>(in.fixed(sizeof(Tag))) : std::nullopt;
@@ -271,6 +273,7 @@ void read_numbers(Reader& in, uint8_t format, Mark& mark) {
   mark.next_stray_block = in.varint();
   if (format == 1) in.varint();
   mark.last_time = static_cast<Nanos>(in.varint() * kMillisecond);
+  if (format >= kSendsMarksFormat) mark.sends = in.varint();
 }
 
 }  // namespace
@@ -290,12 +293,14 @@ std::optional<Nanos> Checkpoint::present_in(decide::Source source, LogId log) co
 std::string encode(const Mark& mark) {
   std::string bytes;
   Writer out(bytes);
-  const bool is_numbered = mark.instance != 0 || !mark.others.empty();
-  out.fixed(is_numbered ? kNumberedMarksFormat : kMarkFormat, 1);
+  const bool has_sends = mark.sends != 0 || std::ranges::any_of(mark.others, &Mark::sends);
+  const bool is_numbered = has_sends || mark.instance != 0 || !mark.others.empty();
+  out.fixed(has_sends ? kSendsMarksFormat : is_numbered ? kNumberedMarksFormat : kMarkFormat, 1);
   if (is_numbered) out.varint(mark.others.size());
   const auto write = [&](const Mark& each) {
     if (is_numbered) out.fixed(each.instance, 1);
     write_numbers(out, each);
+    if (has_sends) out.varint(each.sends);
   };
   std::ranges::for_each(mark.others, write);
   write(mark);
@@ -309,7 +314,7 @@ std::string encode(const Mark& mark) {
 }
 
 Result<Mark> decode_mark(std::string_view bytes) {
-  return decode<Mark>(bytes, "mark", kNumberedMarksFormat, [](Reader& in, uint8_t format, Mark& mark) {
+  return decode<Mark>(bytes, "mark", kSendsMarksFormat, [](Reader& in, uint8_t format, Mark& mark) {
     const uint64_t others = format >= kSeveralMarksFormat ? in.varint() : 0;
     if (others >= kInstanceNumbers) in.fail();
     mark.others.resize(in.ok() ? others : 0);
@@ -346,6 +351,7 @@ std::string encode(const Checkpoint& checkpoint) {
     out.zigzag((checkpoint.now - checkpoint.open_since) / kMillisecond);
   }
   out.varint(checkpoint.doubted_until);
+  out.varint(checkpoint.sends ? *checkpoint.sends + 1 : 0);
   write_list(out, checkpoint.blocks, [&](const BlockNotes& block) {
     out.varint(block.place << 1 | (block.tag ? 1 : 0));
     if (block.tag) out.fixed(*block.tag, sizeof(Tag));

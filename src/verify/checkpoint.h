@@ -65,6 +65,7 @@
 //   block began | milliseconds
 // - the place before which blocks are `no_evidence`, since their notes were too many or a run of the tagger's
 //   was lost; or 0
+// - from format 7: its `sends` plus 1, or 0
 // - notes: a count, and for each its block's first place times 2, plus 1 if a tag follows; the tag; the notes
 //   | 4 bytes a tag
 // - findings that await their name or block: a count, and for each the finding, flags, the tagger's place and
@@ -98,7 +99,7 @@
 // count and one more checkpoint for each further tagger, which has only notes, findings and strays. The place
 // then has the core's place for each tagger's first packet. The mark has format 4: a count, each further
 // tagger's mark up to its time, and then what format 2 has. Each begins with a byte for its tagger's number.
-// Format 3 lacks that, and has them in order from 1.
+// Format 3 lacks that, and has them in order from 1. Format 5 is 4 with `sends` after each tagger's time.
 //
 // Checkpoints 1 to 4 are read for their settings version, log ids and runs, and 4 for its clocks too.
 namespace cw::verify {
@@ -114,6 +115,7 @@ struct Mark {
   uint64_t next_pool_block = 0;
   uint64_t next_stray_block = 0;
   Nanos last_time = 0;  // Wall clock, in whole milliseconds. No block that has no verdict began before it.
+  uint64_t sends = 0;   // Of functions' own packets, in the verdicts of its blocks. See ReplayedSends.
   uint32_t wasted_seconds = 0;  // See CatchUp.
   uint32_t age_ms = 0;          // While `log` is 0: the chain has had owners for at least this long.
   timing::Harm harm;            // The shortest holds that have lost packets. It is saved only with a `log`.
@@ -193,6 +195,7 @@ struct Checkpoint {
   std::vector<LooseFinding> findings;
   std::vector<Stray> strays;
   std::string lesson;  // As in MacReader.
+  std::optional<uint64_t> sends;  // Those of the mark's that a replay does not meet again. Format 7 has it.
 
   // As in `place`, if any is set, and on its tap's clock. What the tap missed up to then has its strays.
   std::vector<Nanos> recorded_until;
@@ -201,7 +204,7 @@ struct Checkpoint {
 
   ClockNote clocks;  // The ChainList keeps it, since a ChainVerifier knows no clock.
 
-  std::vector<Checkpoint> others;  // For each further tagger, only its members from `now` to `lesson`.
+  std::vector<Checkpoint> others;  // For each further tagger, only its members from `now` to `sends`.
 
   // If there are any, the logs have been counted beyond `place`. A replay passes over that as if it were
   // lost.

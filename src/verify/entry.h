@@ -29,6 +29,7 @@ struct Entry {
   size_t tagger;
   Assembler assembler;
   Strays strays;
+  ReplayedSends sends;
   Attribution attribution;
   Judge judge;
   RunUp run_up;

@@ -22,6 +22,7 @@ class Judge {
     Assembler& assembler;
     const Attribution& attribution;
     Strays& strays;
+    ReplayedSends& sends;
   };
 
   Judge(uint32_t settings_version, const Mark& mark, const Parts& parts)

@@ -47,6 +47,20 @@ TEST(OwnPackets, N5801_AreCountedOnceThroughAVerifiersCrashes) {
   EXPECT_EQ(miscounted, 0);
 }
 
+TEST(OwnPackets, N5802_NeedNoCheckpoint) {
+  const auto checkpoints_with = [](double rejected) {
+    Rig rig({.path = {.loss = 0, .ips_drops = rejected}});
+    rig.run_traffic(3 * kSecond);
+    std::set<std::optional<Nanos>> saved;
+    for (int look = 0; look < 100; ++look) {
+      rig.run_traffic(200 * kMillisecond);
+      saved.insert(rig.ledger().chains[1].checkpointed_at);
+    }
+    return saved.size();
+  };
+  EXPECT_LE(checkpoints_with(0.1), checkpoints_with(0));
+}
+
 // Its clock may have drifted by over a second since the checkpoint.
 TEST(QuietChain, N1423_GoesOnAfterItsVerifierWasDownForHalfAnHour) {
   Rig rig({.rate = 5, .tamper = some_tampering()});

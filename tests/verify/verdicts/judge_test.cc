@@ -59,8 +59,9 @@ class HomelessFindings : public testing::Test {
   Layout layout_{chain_};
   recover::Recovery recovery_{chain_, {}};
   Assembler assembler_{chain_, nullptr};
-  Attribution attribution_{layout_, recovery_, assembler_, strays};
-  Judge judge_{0, {.log = kLog}, {layout_, assembler_, attribution_, strays}};
+  ReplayedSends sends_{0};
+  Attribution attribution_{layout_, recovery_, assembler_, strays, sends_};
+  Judge judge_{0, {.log = kLog}, {layout_, assembler_, attribution_, strays, sends_}};
 };
 
 TEST_F(HomelessFindings, OfALostLogLastUntilTheListWasCalledComplete) {
