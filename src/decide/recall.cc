@@ -119,13 +119,17 @@ void Recall::rename(const std::function<uint64_t(uint64_t)>& renamed) {
 void Recall::transfer(Archive& archive, Nanos now) {
   index();
   Nanos before = now;
-  archive.list(items_, [&](Item& item) {
+  const auto transfer_item = [&](Item& item) {
     archive.name(item.name);
     archive.tick(item.time, before);
     archive.require(&item == &items_.front() || item.time >= before);
     before = item.time;
     if (archive.reading()) count(item);
-  });
+  };
+  const auto transfer_items = [&] { archive.list(items_, transfer_item); };
+  // The names that another list has had are only their numbers.
+  items_.empty() || archive.has_name(items_[items_.size() / 2].name) ? transfer_items()
+                                                                     : archive.random(transfer_items);
   std::vector<uint64_t> taken;
   for (const auto& [name, count] : counts_) {
     if (count.taken > 0) taken.push_back(name);
