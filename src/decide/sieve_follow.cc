@@ -17,6 +17,15 @@ const Sighting& sighting_at(const Log::Parcel& parcel, size_t index, Sighting& s
   return parcel.full.empty() ? scratch = parcel.briefs[index] : parcel.full[index];
 }
 
+// How many from that one on have its route, at most.
+uint32_t count_on_route(const Briefs& briefs, uint32_t at, uint32_t most) {
+  if (!briefs.routes || !briefs.routes->fork) return most;
+  const uint32_t route = briefs.route_of(at);
+  uint32_t count = 1;
+  while (count < most && briefs.route_of(at + count) == route) ++count;
+  return count;
+}
+
 }  // namespace
 
 // If another packet has that name, neither is sifted.
@@ -55,21 +64,25 @@ inline uint64_t Core::State::Sieve::name_above(int hop, const Log::Parcel& parce
 
 // Or kLeft, or kOdd unless it is plain.
 inline uint8_t Core::State::Sieve::hop_entered(int point, const Log::Parcel& parcel, size_t at) const {
-  static constexpr Sighting kUsual;
-  const Sighting& sighting = parcel.full.empty() ? kUsual : parcel.full[at];
-  const uint32_t hops = state_->hops_entered(point, sighting);
-  const bool may_be_renamed = point > 0 && state_->chain_[point - 1].rules.rewrites;
-  const bool is_plain =
-      sighting.health == Health::kHealthy && sighting.role == Sighting::kWhole && !sighting.again &&
-      (may_be_renamed || (sighting.was == 0 && !parcel.briefs.entered)) &&
-      (sighting.alias | sighting.left_as | sighting.unpadded) == 0 && (sighting.has_family || !rewrites_) &&
-      sighting.sent_by < sighting.hi + kTick && parcel.briefs.held < kTick && (hops & (hops - 1)) == 0;
-  return !is_plain ? kOdd : hops == 0 ? kLeft : point + std::countr_zero(hops);
+  const auto may_be_renamed = [&] { return point > 0 && state_->chain_[point - 1].rules.rewrites; };
+  const auto is_plain = [&](const Sighting& sighting) {
+    return sighting.health == Health::kHealthy && sighting.role == Sighting::kWhole && !sighting.again &&
+           (sighting.was == 0 || may_be_renamed()) &&
+           (sighting.alias | sighting.left_as | sighting.unpadded) == 0 &&
+           (sighting.has_family || !rewrites_) && sighting.sent_by < sighting.hi + kTick;
+  };
+  const bool is_brief = parcel.full.empty();
+  if (is_brief ? parcel.briefs.held >= kTick || (parcel.briefs.entered && !may_be_renamed())
+               : !is_plain(parcel.full[at]))
+    return kOdd;
+  const uint32_t hops =
+      state_->hops_entered(point, is_brief ? parcel.briefs.route_of(at) : parcel.full[at].route);
+  return (hops & (hops - 1)) != 0 ? kOdd : hops == 0 ? kLeft : point + std::countr_zero(hops);
 }
 
 // How many of its first packets go on as the first does.
 uint32_t Core::State::Sieve::count_alike(const Band& band) const {
-  if (band.parcel->full.empty()) return band.count;
+  if (band.parcel->full.empty()) return count_on_route(band.parcel->briefs, band.at, band.count);
   const uint8_t hop = hop_entered(band.source.point, *band.parcel, band.at);
   uint32_t count = 1;
   while (count < band.count && hop_entered(band.source.point, *band.parcel, band.at + count) == hop) ++count;
@@ -82,7 +95,7 @@ uint32_t Core::State::Sieve::count_passing(const Band& entries, const Band& exit
   const int hop = exits.source.point - 1;
   const Log::Parcel& in = *entries.parcel;
   const Log::Parcel& out = *exits.parcel;
-  const uint32_t most = std::min(entries.count, exits.count);
+  uint32_t most = std::min(entries.count, exits.count);
   const uint8_t next = hop_entered(hop + 1, out, exits.at);
   const uint64_t back = state_->chain_[hop].rules.back;
   const auto is_unharmed = [&](uint64_t changed, int fall) {
@@ -90,12 +103,14 @@ uint32_t Core::State::Sieve::count_passing(const Band& entries, const Band& exit
   };
   uint32_t count = 0;
   if (next == kOdd) return 0;
-  if (in.full.empty() && out.full.empty() && back == 0) {
+  if (in.full.empty() && out.full.empty()) {
+    most = count_on_route(out.briefs, exits.at, most);
     const Trace* const entered = &in.briefs.packets[entries.at];
     const Trace* const left = &out.briefs.packets[exits.at];
     const Trace* const was = out.briefs.entered ? &out.briefs.entered[exits.at] : left;
-    if (entered == left && entered == was) count = most;
+    if (entered == left && entered == was && back == 0) count = most;
     while (count < most && entered[count].digest == was[count].digest &&
+           ((left[count].envelope ^ left->envelope) & back) == 0 &&
            is_unharmed(entered[count].envelope_bits() ^ left[count].envelope_bits(),
                        entered[count].ttl() - left[count].ttl()))
       ++count;
@@ -152,8 +167,16 @@ void Core::State::Sieve::arrive(const Band& band) {
     const auto has_left = [&](size_t each) { return parcel.hi(band.at + each) <= through_; };
     return sifted_.set(band.first, band.first + count_while(band.count, has_left));
   }
-  kept_.set(band.first + count_by(through_), band.first + band.count);
-  inside_[hop].push_back(band);
+  if (parcel.last_lo > through_) kept_.set(band.first + count_by(through_), band.first + band.count);
+  // Packets that went different ways are one band again.
+  std::vector<Band>& inside = inside_[hop];
+  if (Band* last = inside.empty() ? nullptr : &inside.back();
+      last != nullptr && last->parcel == band.parcel && last->first + last->count == band.first &&
+      last->at + last->count == band.at) {
+    last->count += band.count;
+  } else {
+    inside.push_back(band);
+  }
 }
 
 void Core::State::Sieve::begin(Source tagger, const Log& log, std::vector<Stretch>& stretches) {
@@ -176,8 +199,13 @@ void Core::State::Sieve::begin(Source tagger, const Log& log, std::vector<Stretc
 void Core::State::Sieve::begin_hop(int hop) {
   has_looked_up_ &= !has_other_names(hop);
   passed_.reset(sent_);
-  if (!std::ranges::is_sorted(inside_[hop], {}, &Band::first))
-    std::ranges::sort(inside_[hop], {}, &Band::first);
+  // Those of one source are mostly in order, and most hops have one or two.
+  std::vector<Band>& inside = inside_[hop];
+  const auto second = std::ranges::is_sorted_until(inside, {}, &Band::first);
+  if (second == inside.end()) return;
+  if (!std::ranges::is_sorted(second, inside.end(), {}, &Band::first))
+    std::ranges::sort(second, inside.end(), {}, &Band::first);
+  std::ranges::inplace_merge(inside, second, {}, &Band::first);
 }
 
 void Core::State::Sieve::follow(Source source, const Log& log, std::vector<Stretch>& stretches) {
@@ -236,8 +264,8 @@ void Core::State::Sieve::follow(Source source, const Log& log, std::vector<Stret
       }
       if (index != (before == 0 ? 0 : before + 1)) stretches.push_back({at, index});
       before = index == 0 ? 0 : index + band.count - 1;
-      const auto due =
-          count_while(band.count, [&](size_t each) { return parcel.lo(band.at + each) <= through_; });
+      const auto is_due = [&](size_t each) { return parcel.lo(band.at + each) <= through_; };
+      const size_t due = parcel.last_lo <= through_ ? band.count : count_while(band.count, is_due);
       if (due > 0) last_due = index == 0 ? 0 : index + due - 1;
       at += band.count;
       exits = exits.after(band.count);

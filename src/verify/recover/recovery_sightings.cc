@@ -73,8 +73,50 @@ void Recovery::give_run(Source& source, Rebuilder::Result result, decide::Core& 
   if (had < count && !briefs) core.add(source.id, std::span(packets_.sightings).subspan(had));
   source.given.add({run.id, {bounds.lo, sent_by(source, bounds.hi)}, place, place + count});
 
-  for (Source* above : source.above) above->rebuilder.below.append(packets_.slices, bounds.lo, bounds.hi);
+  pass_up(source, packets_.slices, bounds);
   if (point == 0) note_sent(source, result);
+}
+
+// Each point above is guessed from the packets that its selectors would have sent here.
+void Recovery::pass_up(const Source& source, std::span<const Slice> slices, Bounds bounds) {
+  const decide::Routes* routes = source.likely_routes.get();
+  for (Source* above : source.above) {
+    const auto is_its_own = [&](const decide::Routes::Way& way) {
+      return (way.not_from >> above->id.point & 1) == 0;
+    };
+    if (routes == nullptr || std::ranges::all_of(routes->ways, is_its_own)) {
+      above->rebuilder.below.append(slices, bounds.lo, bounds.hi);
+      continue;
+    }
+    std::vector<Trace> own(count_of(slices));
+    size_t count = 0;
+    for (const Slice& slice : slices) {
+      for (const Trace& trace : slice.traces()) {
+        own[count] = trace;
+        count += is_its_own(routes->of(trace)) ? 1 : 0;
+      }
+    }
+    own.resize(count);
+    if (count > 0) above->rebuilder.below.append(std::array{Slice::of(std::move(own))}, bounds.lo, bounds.hi);
+  }
+}
+
+int Recovery::stage_at(uint8_t point) const {
+  return std::ranges::lower_bound(sources_, decide::Source{point}, {}, &Source::id)->function + 1;
+}
+
+void Recovery::find_routes() {
+  for (Source& source : sources_ | std::views::reverse) {
+    const auto routes_with = [&](Makers makers) {
+      return std::make_shared<const decide::Routes>(
+          routes_at(*steering_, source.id.point, std::bind_front(&Recovery::stage_at, this), makers));
+    };
+    source.routes = routes_with(makers_);
+    source.likely_routes = makers_.of_any == 0 && makers_.of_answers == 0 ? source.routes : routes_with({});
+    source.rebuilder.fork = source.routes->fork        ? source.routes
+                            : source.below.size() == 1 ? source.below.front()->rebuilder.fork
+                                                       : nullptr;
+  }
 }
 
 // For packets of the source's first run.
@@ -106,8 +148,8 @@ bool Recovery::can_be_brief(const Source& source, Rebuilder::Result result) cons
   };
   const Nanos first = run.details.empty() ? summary.first : run.details.front().sighting.time;
   const Nanos last = run.details.empty() ? summary.last : run.details.back().sighting.time;
-  return result != Rebuilder::Result::kLost && summary.count > 0 && !steering_ && !options_.bounds_of &&
-         source.keys[run.id.life].own == renamer_.key() && summary.aliases.empty() &&
+  return result != Rebuilder::Result::kLost && summary.count > 0 && summary.routed.empty() &&
+         !options_.bounds_of && source.keys[run.id.life].own == renamer_.key() && summary.aliases.empty() &&
          summary.unentered.empty() && source.log.stalls.end_of_those_begun_by(whole.hi) <= whole.lo &&
          (run.id != source.first_new || source.sightings_had == 0) &&
          (summary.ties.empty() || (source.id.point % 2 == 0 && are_simple(summary.ties))) &&
@@ -153,6 +195,7 @@ void Recovery::give_briefs(Source& source, Rebuilder::Result result, decide::Cor
                           slice.count,
                           {slice.slab, slice.traces().data()}};
     if (entered.slab) briefs.entered = {entered.slab, &entered.traces()[index]};
+    briefs.routes = source.routes;
     if (after) briefs.after = {after, &after[index]};
     core->add(source.id, std::move(briefs));
     index += slice.count;
@@ -189,11 +232,10 @@ void Recovery::sight(Source& source, Rebuilder::Result result) {
       if (!traces[index].delivered()) source.given.remember(run.details[index], whole.hi);
     }
   }
-  if (!steering_) return;
-  const auto stage_at = [&](uint8_t point) {
-    return std::ranges::lower_bound(sources_, decide::Source{point}, {}, &Source::id)->function + 1;
-  };
-  steer(*steering_, source.id.point, stage_at, makers_, sightings);
+  for (size_t index = 0; source.routes && index < traces.size(); ++index) {
+    sightings[index].route = source.routes->of(traces[index]).route;
+    sightings[index].not_from = source.routes->of(traces[index]).not_from;
+  }
 }
 
 void Recovery::name_for_core(Source& source, Bounds bounds) {

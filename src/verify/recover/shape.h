@@ -28,6 +28,10 @@ struct Makers {
 void steer(const tap::Steering& steering, uint8_t point, const std::function<int(uint8_t)>& stage_at,
            Makers makers, std::span<decide::Sighting> packets);
 
+// The same for all packets that the point may have.
+decide::Routes routes_at(const tap::Steering& steering, uint8_t point,
+                         const std::function<int(uint8_t)>& stage_at, Makers makers);
+
 // As in tap::Steering.
 constexpr int step_of(size_t point) { return static_cast<int>((point + 1) / 2); }
 
