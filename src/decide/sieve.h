@@ -104,6 +104,8 @@ class Core::State::Sieve {
   uint32_t list_staying(std::span<const Stretch> stretches);
   void for_each_sifted(const Log& log, uint32_t end, const auto& visit) const;
   void put_out_doubts(Source tagger, const Log& log, Index first, uint32_t end, Output& out) const;
+  void for_each_maybe_twin(const Counter& counter, Nanos until, const Log& log, uint32_t end,
+                           const auto& name_of, const auto& visit) const;
   void recall(Source source, const Log& log, uint32_t end);
   void recall_exits(Source source, const Log& log, uint32_t end);
   size_t count_sifted_in(int hop) const;

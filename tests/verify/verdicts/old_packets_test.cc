@@ -119,6 +119,31 @@ TEST_P(OldPackets, N5702_AMissExcusesNoMoreThanItsCountAndNoLongerThan33s) {
   EXPECT_EQ(forgeries_told(), GetParam() ? 8 : 11);
 }
 
+// The firewall blocks so much that a checkpoint has the first copies' names only in a filter.
+TEST_P(OldPackets, N6050_OneInAFilterMayLeaveInItsTwinsPlace) {
+  const auto send_twins = [this] {
+    chain_.send([this](uint32_t nth) { return PlayedChain::packet(nth % 97 == 0 ? kHeld + nth : sent_++); },
+                500 * kMicrosecond, kSecond);
+    run(10 * kMillisecond);
+  };
+  run(35 * kSecond);
+  send_twins();
+  hold_ = 1000 * kSecond;
+  chain_.send(
+      [this](uint32_t nth) { return PlayedChain::packet(nth % 2 == 0 ? kHeld + 5000 + nth : sent_++); },
+      250 * kMicrosecond, 5 * kSecond);
+  chain_.deliver(PlayedChain::kLastLink,
+                 PlayedChain::packet(1'000'000, 7));  // Its finding is saved with one.
+  run(4 * kSecond);
+  chain_.verifier->restart();
+  run(9980 * kMillisecond);
+  // Each enters 10 ms before its twin leaves.
+  hold_ = 28 * kSecond;
+  send_twins();
+  run(30 * kSecond);
+  EXPECT_THAT(chain_.findings(), testing::ElementsAre(testing::Pair("inject dpi>exit", 1)));
+}
+
 // The witness and the verifier each allow for it once.
 TEST_P(OldPackets, N5100_AMissExcusesNoMoreThanTwiceItsCountAfterASpell) {
   count_for_a_spell();
