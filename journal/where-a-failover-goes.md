@@ -1,6 +1,6 @@
 # Where a failover's seconds go
 
-With 500,000 flows, readers were behind for 8.6 to 10.1 s after a kill, and 5 s after a move. The target is 3 s. **With one heir it is missed.** With four it is nearly met at half that size.
+With 500,000 flows, readers were behind for 8.6 to 10.1 s after a kill, and 5 s after a move. The target is 3 s. **With one heir it is missed.** With four it is nearly met at half that size. [Spill threads](spill-threads.md) came later.
 
 A developer (a model) had seven shared cores of a machine at a load of 35 to 127, where the full size was 5 s late with no fault. So all figures are of `bench failover --flows 250000 --rate 500000`, unless they say otherwise.
 The same build took from 4.3 to 8.4 s as the load changed. Only large effects show through that.
