@@ -16,7 +16,6 @@ Nemesis::Nemesis(Cluster& cluster, Report& report)
     : cluster_(cluster), report_(report), world_(cluster.world()), dice_(cluster.fault_dice()) {
   if (cluster.options().kills_only_leaders) {
     faults_ = {&Nemesis::kill_leader};
-    may_open_gaps_ = false;
     return;
   }
   if (cluster.options().spares_taps) {

@@ -20,9 +20,11 @@ TaggedChain& Tagger::open(const pb::Chain& settings, LogId log) {
   return *entry.chain;
 }
 
-Numbering Tagger::close(TaggedChain& chain, Nanos now) {
+Numbering Tagger::close(TaggedChain& chain, Nanos now, Neighbour::Handover* handover) {
   assert(!chain.holds_packets());
+  if (handover != nullptr) chain.neighbour_.prepare_handover();
   chain.finish(now);
+  if (handover != nullptr) *handover = chain.neighbour_.hand_over();
   const Numbering next = chain.flows_.numbering();
   const auto entry = chains_.find(chain.id());
   timers_.erase({entry->second.timer, chain.id()});

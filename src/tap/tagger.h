@@ -42,7 +42,12 @@ class Tagger {
   void release_chain(TaggedChain& chain, std::vector<Ticket>& due);
 
   // Closes the chain's open blocks in a last round, and forgets the chain.
-  Numbering close(TaggedChain& chain, Nanos now);
+  Numbering close(TaggedChain& chain, Nanos now, Neighbour::Handover* handover = nullptr);
+
+  // If close() gave a `handover`, the chain's last MAC is carried once its successor has had that.
+  static void take_over(TaggedChain& chain, const Neighbour::Handover& handover) {
+    chain.neighbour_.take_over(handover);
+  }
 
   // A packet that is not held may leave now. Otherwise release() gives back `ticket`, within max_delay of the
   // time at which it came.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "verify/carry.h"
 #include "verify/fold_board.h"
 
@@ -28,9 +30,14 @@ class GuestCarry : public Carry {
   // The host's logs are read apart from this chain's, so it may be a poll behind, and more in a replay.
   bool awaited() override {
     const Nanos now = desk_.now();
-    give_up_at_ = std::min(give_up_at_, std::max(now + kHostBehind, desk_.opened() + kHostReplays));
-    return is_open() && now < give_up_at_;
+    give_up_at_ = std::min(give_up_at_, std::max(now + patience_, desk_.opened() + kHostReplays));
+    return is_open() && now < give_up_at_ && !was_passed_over();
   }
+
+  void precede(const std::shared_ptr<GuestCarry>& next) { next_ = next; }
+
+  // Its log has ended, and the tagger has taken its share along to the next.
+  void outlive_log() { patience_ = kNextFold; }
 
   // Or a backlog whose hosts never report would cost a poll for each round.
   void note_queued() override {
@@ -39,6 +46,7 @@ class GuestCarry : public Carry {
 
  private:
   static constexpr Nanos kHostBehind = 70 * kMillisecond;
+  static constexpr Nanos kNextFold = 1400 * kMillisecond;  // A beat, its MAC and a poll.
   static constexpr Nanos kHostReplays = 3 * kSecond;
 
   bool is_open() const {
@@ -46,9 +54,19 @@ class GuestCarry : public Carry {
     return !result.final && result.share.value_or(share_) == share_;
   }
 
+  // A tagger folds a chain's shares in order, so no host will come for one whose successor is confirmed.
+  bool was_passed_over() const {
+    for (auto later = next_.lock(); later != nullptr; later = later->next_.lock()) {
+      if (later->confirmed_at(0) != kForever) return true;
+    }
+    return false;
+  }
+
   FoldBoard::Desk desk_;
   tap::Seat seat_;
   tap::Sum share_;
+  std::weak_ptr<GuestCarry> next_;
+  Nanos patience_ = kHostBehind;
   Nanos give_up_at_ = kForever;
 };
 

@@ -4,6 +4,7 @@
 #include "timing/overflow_watch.h"
 #include "verify/fifo.h"
 #include "verify/fold_board.h"
+#include "verify/guest_carry.h"
 #include "verify/legacy_lanes.h"
 #include "verify/spell_carry.h"
 
@@ -88,6 +89,7 @@ class MacReader {
   void note_report(const SpellCarry& carry);
 
   timing::Keys keys_;
+  uint32_t version_;
   uint32_t mac_bits_;
   uint32_t max_delay_us_;
   bool may_be_held_;
@@ -103,6 +105,7 @@ class MacReader {
   // awaits an answer.
   Fifo<Queued> carries_;
   std::shared_ptr<const SpellCarry> sending_;  // The newest, whose spells may go on after it has been read.
+  std::array<std::weak_ptr<GuestCarry>, timing::kMostFolds> last_guests_;  // Newest first.
   timing::OverflowWatch overflows_;
   std::unique_ptr<timing::PathModel> path_;  // Null until a round ends.
   std::unique_ptr<LegacyLanes> legacy_;      // Null unless the manifest is an old one.
