@@ -1,5 +1,7 @@
 # Releases do not mix
 
+From 0.7.0 on, [they do](rolling-upgrades.md). This is how it was before.
+
 **The problem.** Halfway through an upgrade, a dry run was carried out, a read of the last hour found nothing, and an old tap showed a tenant another's VLAN (H626, H627, H616, and
 three more). Only Raft and the taps' protocol refused another release. Everywhere else, protobuf skipped what it did not know. A developer (a model) weighed these.
 

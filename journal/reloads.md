@@ -21,14 +21,14 @@ Both rings date a frame to a moment at which it was in the program, so the order
 | Excuse unknown packets for 30 s, as after a restart | That hides injections. |
 | **A snapshot of the whole state** | Built. Each class lists its members in one line (`base/snapshot.h`). |
 
-The cost is that two builds must agree on that state. A hash of the types' sizes refuses most changes, and the chain then has an ordinary restart. It misses a change of meaning that keeps every size, which needs a new `kHandoverFormat`. No golden file checks that yet.
+The cost is that two builds must agree on that state. A hash of the types' sizes refuses most changes, and the chain then has an ordinary restart. It misses a change of meaning that keeps every size, which needs a new edition. The golden files have that hash.
 
 Every test of `src/permit` restores a snapshot before each step, and compares the two answers. That found two mistakes at once. We had left out the indexes as mere caches, but one of them passes over altered packets. And the families were written before a tidying that freed some.
 
 ## Taggers
 
 The study had a new log that continues the old, which verifiers would have had to believe after reconnecting. To go on in the same log needs only three numbers: the next flow, block and pool block.
-The old process closes every block, so connections get new flows. Nobody carries its last MAC, so that round is `intact`. To hand on the MAC would save about 0.5 s of one server's coverage; we did not build it.
+The old process closes every block, so connections get new flows. Nobody carries its last MAC, so that round is `intact`. To hand on the MAC would save about 0.5 s of one server's coverage; [we later handed on its share](rolling-upgrades.md#what-a-rollout-costs).
 
 Both processes have hold devices for a moment. Linux removes those by their group, so each process takes a free one of four. The other way, for the new process to wait until the old devices had gone, would have left a time in which nothing records its tcx programs.
 

@@ -61,7 +61,7 @@ void Record::check(const Calm& calm) {
   check_calm(steady.verdicts, audit, calm);
 
   report_.counts["packets"] += audit.packets;
-  report_.counts["packets_timely"] += audit.timely;
+  count_coverage(steady, audit, calm.from);
   report_.counts["tamperings"] += audit.all_acts().done;
   report_.counts["tamperings_told"] += audit.all_acts().tampered;
   report_.counts["tamperings_named"] += audit.all_acts().exact;
@@ -71,6 +71,20 @@ void Record::check(const Calm& calm) {
     const bool has_reason = verdict.outcome == Outcome::kUnverifiable;
     ++report_.counts[fmt::format("verdicts/{}",
                                  has_reason ? name_of(verdict.reason) : name_of(verdict.outcome))];
+  }
+}
+
+// No packet follows the traffic's last rounds to carry their MACs, so like a live bench it leaves those out.
+void Record::count_coverage(const lab::MemoryLedger::Chain& shown, const lab::Audit& audit, Nanos until) {
+  uint64_t& measured = report_.counts["packets_measured"] += audit.packets;
+  for (size_t sequence = 0; sequence < shown.verdicts.size(); ++sequence) {
+    const Verdict& verdict = shown.verdicts[sequence];
+    if (verdict.last_time > until) {
+      measured -= verdict.packets;
+    } else if (verdict.outcome != Outcome::kUnverifiable &&
+               shown.saved_at[sequence] <= audit.left_chain[sequence] + 2 * kSecond) {
+      report_.counts["packets_timely"] += verdict.packets;
+    }
   }
 }
 

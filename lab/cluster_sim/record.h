@@ -39,6 +39,7 @@ class Record {
   };
 
   lab::MemoryLedger::Chain without_wall_steps() const;
+  void count_coverage(const lab::MemoryLedger::Chain& shown, const lab::Audit& audit, Nanos until);
   void check_claims(const std::vector<Nanos>& left_chain);
   void check_calm(const std::vector<Verdict>& verdicts, const lab::Audit& audit, const Calm& calm);
 
