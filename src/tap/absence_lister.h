@@ -33,6 +33,11 @@ class AbsenceLister {
   // Whether leave() may have failed to find a copy of that packet, since another was waiting too.
   bool may_overlook(Digest packet) const { return copied_.has(packet); }
 
+  // Calls `visit(digest, entered)` for each packet that has yet to be logged, oldest first.
+  void for_each_waiting(const auto& visit) const {
+    for (const Waiting& each : waiting_) visit(each.packet.digest, each.time);
+  }
+
   // Logs the packets that have left, or have waited long enough by this time.
   void log_due(Nanos time);
 

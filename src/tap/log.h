@@ -127,6 +127,7 @@ class alignas(kCacheLine) Log {
   Nanos first_time(uint64_t run) const { return stored(run).first; }
 
   Evidence answer(const Question& question) const;
+  std::vector<Detail> open_details() const { return open_packets_.details(); }
   void release(uint64_t before_run);
 
   size_t detail_bytes() const { return detail_bytes_; }

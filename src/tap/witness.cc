@@ -112,10 +112,18 @@ bool Witness::keeps_vlans(Bytes frame, Tag tag, bool may_retag, const Tied& tied
   return keeps;
 }
 
+// Until now every packet came with no flags. Those that may still be inside could be this one's copies.
 bool Witness::watches_flags(uint64_t flags) {
-  if (flags != 0 && !known_.flags) [[unlikely]]
-    known_.flags = std::make_unique<FlagsWatch>();
-  return known_.flags != nullptr;
+  if (flags == 0 || known_.flags) [[likely]]
+    return known_.flags != nullptr;
+  known_.flags = std::make_unique<FlagsWatch>();
+  const auto note = [&](Digest digest, Nanos time) { known_.flags->enter(digest, 0, time); };
+  for (const auto& run :
+       {in_.answer({in_.key(), in_.id(), in_.open_run() - 1}).details, in_.open_details()}) {
+    for (const Detail& each : run) note(each.sighting.digest, each.sighting.time);
+  }
+  if (lister_) lister_->for_each_waiting(note);
+  return true;
 }
 
 // A function that may send can give any to a packet of its own, and so to any packet.

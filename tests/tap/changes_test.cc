@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "lab/forward/stand_ins.h"
+#include "lab/traffic/packet_builder.h"
 
 namespace cw::tap {
 namespace {
@@ -42,6 +43,39 @@ class AWitness : public testing::Test, Outlet {
   std::unique_ptr<Tap> tap;
   uint64_t pulls = 0;
 };
+
+TEST_F(AWitness, N6200_DoubtsNoFunctionForACopyThatEnteredBeforeTheFirstFlags) {
+  std::vector<uint8_t> plain(packet::kVxlanSize);
+  packet::write_vxlan(plain.data(), chain.vni());
+  const lab::PacketSpec spec{lab::make_connection(packet::kUdp, "192.0.2.7", 1, "198.51.100.9", 2)};
+  std::ranges::copy(lab::build_frame(spec), std::back_inserter(plain));
+  std::vector<uint8_t> flagged = plain;
+  flagged[packet::kVxlanSize - 1] ^= 1;
+  for (pb::Tap* end : {chain.mutable_tagger(), chain.mutable_exit()}) end->add_points("eth0:rx:4789");
+  for (pb::Function& function : *chain.mutable_functions()) {
+    function.mutable_witness()->set_points(0, "eth0:tx:4789");
+    function.mutable_witness()->set_return_points(0, "eth1:rx:4789");
+  }
+  // The lapses after the plain copy enters or not, the flagged one enters, and a plain one leaves.
+  const auto lapses = [&](bool may_drop, bool enters_plain) {
+    chain.mutable_functions(0)->set_may_drop(may_drop);
+    tap = start(1, 0);
+    const auto pass = [&](Side side, Bytes datagram, Nanos time) {
+      const Arrival arrival{datagram, time};
+      tap->watch(side, {&arrival, 1}, time);
+    };
+    if (enters_plain) pass(Side::kIn, plain, kSecond);
+    pass(Side::kIn, flagged, kSecond + kMicrosecond);
+    pass(Side::kOut, plain, kSecond + 2 * kMicrosecond);
+    return std::ranges::count(
+        tap->pull({.session = 1, .subscribe = {{.key = {chain.id()}}}}, 2 * kSecond, 2 * kSecond)->lapses,
+        Lapse::Kind::kUnchecked, &Lapse::kind);
+  };
+  for (const bool may_drop : {false, true}) {
+    EXPECT_EQ(lapses(may_drop, true), 0) << may_drop;
+    EXPECT_EQ(lapses(may_drop, false), 1) << may_drop;
+  }
+}
 
 TEST_F(AWitness, H207_BeginsNewLogsAtAnotherFunction) {
   chain.mutable_functions(0)->mutable_witness()->Swap(chain.mutable_functions(1)->mutable_witness());
