@@ -32,7 +32,9 @@
 |---|---|---|
 | At first | 98.2% | 88.2% on 8 cores |
 | The last round leaves a share, which goes on to the next log or process | 99.2% | 90.2% on 4 cores, where starting processes also kept taggers from holding |
-FIGURES
+| A guest stops waiting once its next round is confirmed | Not timed by itself | 99.2% on 8 cores, with all 463 deeds told and readers behind for 0.7 s at most |
+
+Each live figure is one run of seed 1, on a machine that others were loading, and the middle one had fewer cores. So they do not show what each step gained. The simulated figures count the traffic's last rounds, which nothing can carry; the test leaves those out.
 
 We did not hand on the MAC that is being sent. That needs the sender's whole state, and across a new key a verifier that reads one MAC from two logs. A share is one number, and the verifier already takes it from any later round. So a carrier's own round is still lost if its MAC is under way.
 
