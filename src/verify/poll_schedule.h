@@ -23,7 +23,7 @@ class PollSchedule {
       240 * kMillisecond;                                // At the longest. A tap's runs last a little more.
   static constexpr Nanos kLeastGap = 80 * kMillisecond;  // Between two rounds.
   static constexpr Nanos kSlack = 15 * kMillisecond;     // A due chain waits this long for company.
-  static constexpr Nanos kCalmSweepEvery = 2 * kSweepEvery;
+  static constexpr Nanos kCalmSweepEvery = 840 * kMillisecond;
   static constexpr Nanos kCalmGap = kSweepEvery / 2;
 
   // Gets the chains to poll, or none for a sweep.
