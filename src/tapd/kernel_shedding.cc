@@ -58,7 +58,8 @@ void KernelShedding::note_work(const Drain& drain, Nanos now) {
   waiting_ = waiting_ * kept + static_cast<double>(drain.waited) / kWorkMemory;
 }
 
-bool KernelShedding::lacks_cores() const {
+bool KernelShedding::lacks_cores(Nanos now) {
+  note_work({}, now);
   return waiting_ >= std::max(kLeastWaiting, kWaitOverRun * running_);
 }
 
@@ -69,8 +70,8 @@ void KernelShedding::apply(ChainId id, const ShedBoard::Rates& posted, Nanos now
   const bool is_posted = post != posted.end();
   const bool is_own = shedder_.shed().contains(id);
   chain.posted_since = is_posted ? std::min(chain.posted_since, now) : kForever;
-  chain.has_joined =
-      is_posted && (chain.has_joined || is_own || (now < chain.posted_since + kJoinWithin && lacks_cores()));
+  chain.has_joined = is_posted && (chain.has_joined || is_own ||
+                                   (now < chain.posted_since + kJoinWithin && lacks_cores(now)));
   if (is_own || (chain.has_joined && shedder_.rate(id) >= post->second * kLeastToFollow))
     chain.lacked_time_at = now;
   // The taps that have shed the chain take it back together, if that is soon.
@@ -82,7 +83,7 @@ void KernelShedding::apply(ChainId id, const ShedBoard::Rates& posted, Nanos now
 
 void KernelShedding::look(const Drain& drain, kernel::Sink& sink, Nanos now) {
   has_caught_up_ |= drain.has_caught_up;
-  note_work(drain, now);
+  if (drain.ran > 0) note_work(drain, now);
   // A packet that only some points have logged costs its verifier many times the usual, so this does not
   // wait.
   const uint64_t additions = board_.additions();

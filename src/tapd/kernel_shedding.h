@@ -78,7 +78,7 @@ class KernelShedding {
   };
 
   void note_work(const Drain& drain, Nanos now);
-  bool lacks_cores() const;
+  bool lacks_cores(Nanos now);
   void apply(ChainId id, const ShedBoard::Rates& posted, Nanos now);
 
   Programs programs_;
