@@ -10,8 +10,8 @@ namespace {
 // For each node of a server. A verifier uses one at a time, and leaves it behind after any failure.
 constexpr int kSessionsForANode = 2;
 
-// A calm verifier's sweep missed, and before the controller gives the verifier up.
-constexpr Nanos kSilence = 950 * kMillisecond;
+// Two sweeps missed, and well before the controller gives the verifier up.
+constexpr Nanos kSilence = 700 * kMillisecond;
 
 }  // namespace
 

@@ -48,7 +48,7 @@ class Freshness {
 class Reporter {
  public:
   // Chains that were complete more recently than this share one age, and cost nothing in a report.
-  static constexpr Nanos kOnTime = 900 * kMillisecond;
+  static constexpr Nanos kOnTime = 600 * kMillisecond;
 
   explicit Reporter(uint64_t owner) : owner_(owner) {}
 

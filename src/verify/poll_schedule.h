@@ -14,19 +14,17 @@ namespace cw::verify {
 // receipt for each active chain that it covers. So all chains are swept only a few times a second, and the
 // rounds in between are for those that have a verdict due.
 //
-// While its chains keep one beat and all is well, the verifier is calm. It then sweeps once in each beat,
-// when the chains fall due. The shortest gap between its sweeps is less than a beat and the longest is more,
-// so they fall into step by themselves. Its rounds begin on multiples of the wall clock, so that a witness
-// answers several verifiers in one wake-up. Servers' beats differ, so the ledgers get their writes evenly.
+// While its chains keep one beat and all is well, the verifier is calm. It then sweeps half as often, and its
+// rounds begin on multiples of the wall clock, so that a witness answers many verifiers in one wake-up. Which
+// of those are sweeps is left to chance, so that the ledgers get their writes evenly.
 class PollSchedule {
  public:
   static constexpr Nanos kSweepEvery =
       240 * kMillisecond;                                // At the longest. A tap's runs last a little more.
   static constexpr Nanos kLeastGap = 80 * kMillisecond;  // Between two rounds.
   static constexpr Nanos kSlack = 15 * kMillisecond;     // A due chain waits this long for company.
+  static constexpr Nanos kCalmSweepEvery = 2 * kSweepEvery;
   static constexpr Nanos kCalmGap = kSweepEvery / 2;
-  static constexpr Nanos kCalmSweepAfter = 5 * kCalmGap;  // A round from then on is a sweep.
-  static constexpr Nanos kCalmSweepEvery = 7 * kCalmGap;  // At the longest.
 
   // Gets the chains to poll, or none for a sweep.
   using Round = std::function<void(const std::vector<ChainId>& only)>;

@@ -177,7 +177,7 @@ double polls_a_second(Folded& server) {
 
 TEST(Folding, AServerOnTheBeatIsPolledSeldomAndIsNeverBehind) {
   Folded server({.spare_rate = 3000});
-  EXPECT_LT(polls_a_second(server), 2.5);
+  EXPECT_LT(polls_a_second(server), 3.5);
   for (int step = 0; step < 500; ++step) {
     server.rig.run_traffic(20 * kMillisecond);
     ASSERT_LT(server.rig.verifier_stats().max_lag, 1800 * kMillisecond);

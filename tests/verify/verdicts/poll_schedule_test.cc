@@ -91,31 +91,21 @@ class CalmSchedule : public Schedule {
   Nanos lateness() const { return (last_round_ + process_.wall() - process_.now()) % PollSchedule::kCalmGap; }
 };
 
-TEST_F(CalmSchedule, SweepsSeldomWhileNothingIsDue) {
-  EXPECT_THAT(rounds_until(1700), ElementsAre(Pair(840, IsEmpty()), Pair(1680, IsEmpty())));
-}
-
-TEST_F(CalmSchedule, FallsIntoStepWithABeat) {
-  for (int due = 200; due < 8000; due += 720) {
-    schedule_.set_due(1, at(due));
-    rounds_until(due + 120);
-  }
-  const auto all = rounds_until(7600);
-  EXPECT_THAT(std::vector(all.end() - 3, all.end()),
-              ElementsAre(Pair(6000, IsEmpty()), Pair(6720, IsEmpty()), Pair(7440, IsEmpty())));
+TEST_F(CalmSchedule, SweepsHalfAsOften) {
+  EXPECT_THAT(rounds_until(1000), ElementsAre(Pair(480, IsEmpty()), Pair(960, IsEmpty())));
 }
 
 TEST_F(CalmSchedule, PollsOnlyTheChainsThatAreDueHoweverFewAreLeftOut) {
   schedule_.set_due(1, at(130));
   schedule_.set_due(2, at(230));
-  schedule_.set_due(3, at(490));
-  EXPECT_THAT(rounds_until(700), ElementsAre(Pair(240, ElementsAre(1, 2)), Pair(600, IsEmpty())));
+  schedule_.set_due(3, at(370));
+  EXPECT_THAT(rounds_until(500), ElementsAre(Pair(240, ElementsAre(1, 2)), Pair(480, IsEmpty())));
 }
 
 TEST_F(CalmSchedule, HasNoRoundForAChainThatHasGoneIdle) {
   schedule_.set_due(1, at(100));
   schedule_.set_due(1, kForever);
-  EXPECT_THAT(rounds_until(900), ElementsAre(Pair(840, IsEmpty())));
+  EXPECT_THAT(rounds_until(500), ElementsAre(Pair(480, IsEmpty())));
 }
 
 TEST_F(CalmSchedule, EndsAtOnceForAnAlertAndThenReturns) {
@@ -128,7 +118,7 @@ TEST_F(CalmSchedule, EndsAtOnceForAnAlertAndThenReturns) {
 
 TEST_F(CalmSchedule, EndsWithTheNextRoundWhenAllIsNotWell) {
   is_well_ = false;
-  EXPECT_THAT(rounds_until(1100), ElementsAre(Pair(840, IsEmpty()), Pair(1080, IsEmpty())));
+  EXPECT_THAT(rounds_until(800), ElementsAre(Pair(480, IsEmpty()), Pair(720, IsEmpty())));
 }
 
 TEST_F(CalmSchedule, FollowsTheWallClockWithoutWaitingForIt) {
@@ -136,7 +126,7 @@ TEST_F(CalmSchedule, FollowsTheWallClockWithoutWaitingForIt) {
   for (const Nanos step : {-3600 * kSecond - 17 * kMillisecond, 7200 * kSecond + 95 * kMillisecond}) {
     process_.step_wall(step);
     rounds_.clear();
-    world_.run_for(4 * PollSchedule::kCalmSweepEvery + PollSchedule::kCalmGap);
+    world_.run_for(2 * kSecond);
     EXPECT_THAT(rounds_.size(), testing::AllOf(testing::Ge(3), testing::Le(5)));
     EXPECT_LT(lateness(), kMillisecond);
   }
