@@ -187,6 +187,21 @@ TEST(Folding, AServerOnTheBeatIsPolledSeldomAndIsNeverBehind) {
     EXPECT_THAT(server.blocks(chain), kAllDecided);
 }
 
+TEST(Folding, AFastLoneChainIsPolledOftenOnlyWhileItsMacsFail) {
+  Rig rig({.rate = 5000, .shares = kQueries, .path = {.loss = 1e-4}});
+  const auto rounds_a_second = [&] {
+    const uint64_t before = rig.verifier_stats().polls;
+    rig.run_traffic(5 * kSecond);
+    return static_cast<double>(rig.verifier_stats().polls - before) / 5 / 5;
+  };
+  rig.run_traffic(kWarmUp);
+  EXPECT_LT(rounds_a_second(), 7);
+  EXPECT_LT(rig.verifier_stats().max_lag, 1800 * kMillisecond);
+  rig.jam(0, 200 * kMillisecond);
+  rig.run_traffic(3 * kSecond);
+  EXPECT_GT(rounds_a_second(), 10);
+}
+
 TEST(Folding, AServerWhoseMacsFailIsPolledOften) {
   Folded server({});
   server.rig.jam(kHost, 200 * kMillisecond);
