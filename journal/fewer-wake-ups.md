@@ -24,7 +24,7 @@ We had expected one great cause. There is none: no function has 3% of the profil
 
 | Step | By itself |
 |---|---|
-| A pull ends with one more turn, which finds the ring nearly empty. The data thread had woken only to do that. | With the next two: the taps' wake-ups fell by about a quarter. They were not timed apart. |
+| A pull ends with one more turn, which finds the ring nearly empty. The data thread had woken only to do that. | With the next two: the taps' wake-ups fell by about a fifth. They were not timed apart. |
 | The pulls of one round move the data thread's alarm once. | |
 | The tagger of a lone chain sleeps from a MAC's end to its round's. | Over a quarter of its looks, in a simulated test |
 | The tagger asks about all veths' offloads on one socket, learns their names once, and asks for no statistics. | Not timed. **Most of this cost is the lab's,** whose taggers each list 20 servers' devices. |
@@ -32,6 +32,23 @@ We had expected one great cause. There is none: no function has 3% of the profil
 | A fast chain is polled when it has 3,500 new packets, unless its MACs fail. | A lone chain of 5,000 packets/s has under 7 rounds a second and not 12.5, in a simulated test. |
 
 The last step first did nothing on real programs, since any finding brought the frequent polls back for 3 s, and a fast chain on the reference path loses a packet every few seconds. Only a failed MAC does that now.
+
+## In turns
+
+Cores are of all 20 servers. *Old* is ee163eab, and *new* is 12381664 with these steps. No run had a wrong verdict.
+
+| | Programs | Taps | Verifiers | All | Wake-ups a server: taps; verifier | Timely coverage, % |
+|---|---|---|---|---|---|---|
+| Old | 0.62 | 1.06 | 0.46 | 2.37 | 220; 147 | 99.97 |
+| New | 0.61 | 0.89 | 0.41 | 2.13 | 168; 136 | 99.94 |
+| Old | 0.55 | 1.01 | 0.44 | 2.20 | 240; 159 | 99.94 |
+| New | 0.63 | 1.06 | 0.44 | 2.37 | 220; 133 | **97.2** |
+| Old | 0.73 | 1.49 | 0.49 | 2.94 | 313; 155 | **98.7** |
+| New | 0.54 | 0.95 | 0.37 | 2.06 | 189; 123 | 99.97 |
+
+The runs over 99% give 0.110 and 0.118 cores a server before, and 0.103 and 0.107 after: **about 8%.** The two others lost their packets to `timing_noise`, and were not traced.
+To see whether seldom polls cost a lone chain its MACs, we ran `bench neighbours --servers 150 --chains 1 --simulated-seconds 12 --max-chain-rate 6000 --steal 0.1` with four seeds.
+Old and new covered 98.8 and 98.3%, 99.2 and 99.2, 96.7 and 97.1, and 96.6 and 96.6. The new held under one point more.
 
 ## One sweep for each beat: built, and taken out
 
