@@ -13,8 +13,8 @@ The larger cause is that the scoreboard's chains are ten seconds old, and have k
 |---|---|---|
 | First 3 s | Counts every packet at every hop, unless 1,024 come at once, since all hops are in a shadow | With the next row: 1,228; 1,287; 1,373 |
 | First 33 s | Recalls all that passes the firewall, and builds a filter of that for each checkpoint | |
-| Next 33 s | Indexes those names, looks each packet up in them, and forgets them |  |
-| Later | Recalls only what was blocked |  |
+| Next 33 s | Indexes those names, looks each packet up in them, and forgets them | 755 before N6050 was mended, and 1,035 after; one run |
+| Later | Recalls only what was blocked | 657; one run |
 
 So the scoreboard measures a start. The rest of the gap is a machine whose caches the lab shares, and real lapses, each of which casts a shadow.
 We did not sift small chains in their first shadow. It would take about a third off the scoreboard's verifier, and spare a real chain 3 s of work once.
@@ -50,13 +50,15 @@ A run that has a blocked packet near its end is still fetched from the tagger, s
 |---|---|
 | Deflate a checkpoint's names and filters with no search for repeats, and size its tables by the input | zlib fell from 4.5% to 2.4% of the samples in a start. Whole runs cannot show it: 1,254; 1,369; 1,300 before, and 1,228; 1,287; 1,373 after. |
 | Skip counting in a tick with no sighting, and hops that hold nothing | None: ticks stayed at 27% of the mix. Their time is first touches of memory, which only move. It is the commit "Spare a core's empty ticks their counting", and the next takes it back. |
-| The sieve asks a firewall's filters ([N6050](bugs/N6050-sieve-passes-a-twin-in-a-filter.md)) | A cost, while there are filters. |
+| The sieve asks a firewall's filters ([N6050](bugs/N6050-sieve-passes-a-twin-in-a-filter.md)) | A cost, while there are filters: one kernel chain of 150,000 packets/s took 597 ns for 253 from its 34th to its 54th second, and 647 and 868 for 281 and 449 on a loaded core. At 700,000 the filters stay full, and from 68 s on it takes 346. |
+| Read all of a probe's words before thinning the list, so that the misses overlap | None: 710 and 772, for 647 and 868. It was not committed. |
 
 ## What stands in the way
 
-**The targets for plain chains are still missed.** One busy chain takes 261 ns before and 273 after, against 150 and a floor of 70.
+**The targets for plain chains are still missed.** One busy chain takes 261 ns before and 273 after, against 150 and a floor of 70. With `--nat` one run gave 302, and nothing here touches that path.
+The busy server's mix gave 510 before and 635 after, and a smaller one 993 and 884. Two cores of this machine differ by that much, and the profiles are the same.
 
-| Share, in % | One busy chain | 160 chains of the mix |
+| Share, in %, without the samples that fell in the bench's own clock | One busy chain | 160 chains of the mix |
 |---|---|---|
 | The core's ticks | 10 | 30 |
 | The sieve | 25 | 17 |
