@@ -14,7 +14,7 @@ The programs were 93e13118's, with the taps' quick paths and the tagger's sleep.
 
 | CPUs were taken away | Runs | With any | Kind |
 |---|---|---|---|
-| Only by the machine's load, by other tasks for 5 to 300 ms, or in a softirq beside the packets' way | 101 | 0 | |
+| Only by the machine's load, or by other tasks for 5 to 300 ms | 101 | 0 | |
 | By a tc program on the packets' way, as a host does, for 5 to 40 ms | 15 | 0 | |
 | The same for 5 to 320 ms | 69 | 11 | 10 had 1 to 81 `connection_reordered`. One had a `packet_count` and a `false_clean`. |
 | The same, with no frame held | 17 | 0 | |
