@@ -39,13 +39,18 @@ A tagger's and an exit's large rings are also half a witness's now, since they h
 The first two rows were shed, which makes the taps cheap. The last three also had a second more between the taps' start and the transfer, and each has the prefetch below.
 The stream had 6.7 to 8.1 Gbit/s, and up to 8.9 in the last two rows. **10 Gbit/s was not shown,** since the path hardly gives that untapped.
 
+**Two later runs were worse.** After DNS and a UDP flood, as the scoreboard has it, the stream read 69 and 13% clean, at 6.9 and 9.5 Gbit/s, which was 85 and 86% of its rate. Each had a witness's overflow of about 30 ms, 1 to 2 s in.
+The flood kept 88 and 92% of its rate, and was all clean.
+
 ## What stands in the way
 
 - **Growing costs about ten points of a 3 s transfer here,** and takes 3 to 4 s, during which the small ring must do. With pages that the machine has used it takes a tenth of that. We did not trace how it slows the stream from another core.
-- **With rings that stand, the stream keeps 71 to 98%,** with a median of 85. In a profile the copy is 8 to 10% of the busiest function's core, so the floor is about 90%. Holds take the rest, at 0.3 to 0.9% of the packets.
+- **With rings that stand, the stream keeps 71 to 98%,** with a median of 85. In a profile the copy is 7 to 10% of the busiest function's core, so the floor is about 90%. Holds take the rest, at 0.3 to 0.9% of the packets.
 - **One run with 128 MiB overflowed,** and was not traced. A ring of any size only outlasts a stall of some length.
 - **Three cores for the taps and the verifier are too few.** With 128 MiB from the start, runs on eight cores read 83, 38, 0, 6, 0 and 0% clean. At 2.9 Gbit/s on four busy cores a packet cost 0.95 µs at a witness whose function may drop,
   0.48 at another, 0.35 at the tagger and the exit, and over 1 in the verifier. The profile is flat: digests have 15 to 23%.
+- **Through `nat`, `normalize` and `reject`,** 1 Gbit/s read 100% clean and 5 Gbit/s 0%. At 1 Gbit/s on busy cores, the two witnesses with permissions took 5.6 and 4.6 µs a packet, so each has room for about 2 Gbit/s.
+  They write out, copy and hash each segment several times. To tie a merged frame once, and not each of its segments, is the next step. It was not built.
 - **A shed chain stays so for 2 s,** and its verifier then only counts. So one overflow costs a short transfer all its coverage.
 
 A witness now fetches a packet's word of its filter of old names as the packet enters. In single profiles that filter had 7 to 9% of such a witness's samples before, and 3% after, but `Witness::enter` rose to 5%. So it may gain little.
@@ -55,4 +60,5 @@ A witness now fetches a packet's word of its filter of old names as the packet e
 We logged each plan under dnsperf at 2,000 queries a second. The path's jitter was 46 to 67 µs, which calls for holds of 0.32 to 0.4 ms. Yet the second and third MACs held for 1.9 ms: the first had cost 53 bits, just over the 51 that count as cheap,
 and that ended the rule for quiet paths. One dear MAC now only doubles such holds. `bench neighbours` gave the same figures with both at 50, 120 and 200 µs of jitter, with and without stolen time.
 
-What is left in a run of 3 s is its start. The first 16 ms meet a slow chain's plan, of 2.9 ms, and the first MAC has 0.9 ms since no jitter has been measured. Those alone hold about 1% of the run's queries for over 0.5 ms.
+What is left in a run of 3 s is its start. The first 16 ms meet a slow chain's plan, of 2.9 ms, and the first MAC has 0.9 ms since no jitter has been measured. We reckon that those alone hold about 1% of the run's queries for over 0.5 ms.
+Two runs afterwards gained 0.56 and 4.0 ms at p99, and two before 1.2 and 1.1. So **no gain is shown,** and the aim of 0.5 ms is missed. The run of 4.0 ms held 4% of its packets, and was not traced.

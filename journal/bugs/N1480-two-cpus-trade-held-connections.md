@@ -26,6 +26,6 @@ Two parked queues can still wait for each other, which distrusts the chain. This
 We then found two races by reading, and mended them. Whether either was that run's cause is not known.
 
 **Fix.** [No queue is taken over any more, and a parked one stays shut until what it follows is through](../waiting-for-another-cpu.md). That removes the cause above, and the two parked queues that waited for each other.
-The evidence is mostly that reasoning: on the day of the fix the old code did not show the bug in two runs of the test either.
+On the day of the fix the old code did not show the bug in two plain runs of the test. With a stall of 5 to 160 ms for one frame in 15,000, it did in 2 of 3, and the new code in none of 3. Those may have been N1686's.
 
 **Test.** `PortGatesTest.N1480_*` demands order and no distrust for 15 rounds.

@@ -14,3 +14,5 @@ Bulk traffic's first seconds overflow the small ring, where 426 lost records onc
 **Not mended.** To have the large ring from the start would cost every server 1.2 GiB ([N1645](N1645-full-speed-tcp-is-not-clean.md)).
 
 **Since then** the large ring takes only [what spills](../a-shortcut-for-single-frames.md#spilling), and is made away from the reader's CPU. A first burst still finds only the small one.
+
+Most of those overflows were caused by [making the large ring](../making-rings-out-of-the-way.md). A NAT's witness takes 5.6 µs for each packet of a stream, so one core gives it about 2 Gbit/s.
