@@ -81,10 +81,16 @@ Child::Child(std::vector<std::string> arguments, std::filesystem::path log)
 
 Child::~Child() {
   stop();
-  std::unique_lock lock(mutex_);
-  if (!changed_.wait_for(lock, kStopLimit, [this] { return pid_ == 0; })) send(SIGKILL);
-  lock.unlock();
+  if (!await_end(std::chrono::steady_clock::now() + kStopLimit)) {
+    spdlog::warn("{} has not stopped in time; killing it", log_.stem().string());
+    signal(SIGKILL);
+  }
   thread_.join();
+}
+
+bool Child::await_end(std::chrono::steady_clock::time_point deadline) {
+  std::unique_lock lock(mutex_);
+  return changed_.wait_until(lock, deadline, [this] { return pid_ == 0; });
 }
 
 void Child::stop(int signal) {

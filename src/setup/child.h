@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <chrono>
 #include <condition_variable>
 #include <csignal>
 #include <filesystem>
@@ -25,6 +26,9 @@ class Child {
 
   // Asks the program to end for good, and does not wait.
   void stop(int signal = SIGTERM);
+
+  // Whether it has ended by then.
+  bool await_end(std::chrono::steady_clock::time_point deadline);
 
   void kill();
   void restart();

@@ -20,6 +20,9 @@ namespace fs = std::filesystem;
 
 constexpr Nanos kReloadPatience = 10 * kSecond;
 
+// A tap gives its handover up by itself before this (tapd/handover.cc), so only one that hangs is killed.
+constexpr std::chrono::seconds kLongestHandover(70);
+
 fs::path log_of(const DataFolder& data, std::span<const NodeSettings> nodes) {
   return data.log(nodes.size() == 1 ? nodes.front().name
                                     : "taps-" + http::escape(nodes.front().spec().host()));
@@ -102,6 +105,9 @@ class ProcessSupervisor final : public Supervisor {
         member.child.reset();
         spawn(member);
       }
+      if (!taps) continue;
+      const auto deadline = std::chrono::steady_clock::now() + kLongestHandover;
+      for (const auto& child : leaving) child->await_end(deadline);
     }
     return {};
   }

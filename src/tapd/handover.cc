@@ -1,5 +1,7 @@
 #include "tapd/handover.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/rehearsal.h"
 #include "base/wire.h"
 
@@ -9,7 +11,7 @@ namespace {
 using Attachment = kernel::Hooks::Attachment;
 
 constexpr const char* kSocketName = "handover";
-constexpr Nanos kLongestWait = 30 * kSecond;
+constexpr Nanos kLongestWait = 60 * kSecond;      // The supervisor must wait longer.
 constexpr Nanos kDrainEvery = 20 * kMillisecond;  // A tagger's gates need their schedules.
 
 // Returns whether the socket can be read by then.
@@ -23,20 +25,21 @@ bool drain_until_readable(TapPump& pump, const io::LocalSocket& socket, Nanos de
   return false;
 }
 
-void hand_over(io::LocalSocket listener, std::unique_ptr<TapPump> pump, Edition edition) {
+bool hand_over(io::LocalSocket listener, TapPump& pump, Edition edition) {
   const Nanos deadline = io::monotonic_now() + kLongestWait;
-  if (!drain_until_readable(*pump, listener, deadline)) return;
+  if (!drain_until_readable(pump, listener, deadline)) return false;
   const std::optional<io::LocalSocket> successor = io::LocalSocket(std::move(listener)).accept();
-  if (!successor || !drain_until_readable(*pump, *successor, deadline) || !successor->receive()) return;
-  for (const Attachment& attachment : pump->give_up()) {
+  if (!successor || !drain_until_readable(pump, *successor, deadline) || !successor->receive()) return false;
+  for (const Attachment& attachment : pump.give_up()) {
     std::string bytes;
     Writer out(bytes);
     out.varint(attachment.hook);
     out.varint(attachment.program);
-    if (!successor->send(bytes, attachment.in_tcx.get())) return;
+    if (!successor->send(bytes, attachment.in_tcx.get())) return false;
   }
-  if (successor->send("") && successor->receive())
-    successor->send(rehearsal::in_edition(edition, pump->save_logs()));
+  // Many hooks take long to replace.
+  return successor->send("") && io::wait_readable(std::array{successor->fd()}, deadline) != 0 &&
+         successor->receive() && successor->send(rehearsal::in_edition(edition, pump.save_logs()));
 }
 
 std::vector<Attachment> ask_for_attachments(const io::LocalSocket& predecessor) {
@@ -57,7 +60,11 @@ std::jthread await_successor(const std::filesystem::path& folder, std::unique_pt
                              Edition edition) {
   pump->close_sockets();
   std::optional<io::LocalSocket> listener = io::LocalSocket::listen(folder / kSocketName);
-  return listener ? std::jthread(hand_over, std::move(*listener), std::move(pump), edition) : std::jthread();
+  if (!listener) return {};
+  return std::jthread([folder, listener = std::move(*listener), pump = std::move(pump), edition]() mutable {
+    if (!hand_over(std::move(listener), *pump, edition))
+      spdlog::warn("{} loses its logs, since no next process has taken them", folder.filename().string());
+  });
 }
 
 std::optional<io::LocalSocket> find_predecessor(const std::filesystem::path& folder) {

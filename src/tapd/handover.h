@@ -14,7 +14,7 @@
 // ordinary restart.
 namespace cw::node {
 
-// Reads the pump's ring until a successor has taken over, or a few seconds have passed.
+// Reads the pump's ring until a successor has taken over, or a minute has passed.
 // It writes the cluster's `edition`, since the successor may be of the release before.
 std::jthread await_successor(const std::filesystem::path& folder, std::unique_ptr<TapPump> pump,
                              Edition edition);

@@ -7,13 +7,14 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 SOURCE = Path(__file__).resolve().parents[2]
 sys.path += [str(SOURCE / "tests/bugs/kernel"), str(SOURCE / "tests/push")]
 from net import Job, chain, main, network, sh, start, tally, trickle  # noqa: E402
 from receivers import Webhook, make_certificate  # noqa: E402
-from testbed.reading import findings  # noqa: E402
+from testbed.reading import findings, seconds  # noqa: E402
 from testbed.script import PROGRAM, wait_for  # noqa: E402
 
 ROOT = Path("/dev/shm")  # It is mounted over, so that no clean-up can reach into its /proc and /sys.
@@ -142,18 +143,13 @@ def test():
     certificate = make_certificate("receiver", "DNS:receiver.example")
     become_another_distribution(certificate + ".crt")
     install(archive, NEXT)
-
-    def hands_over():
-        """On a starved machine a reload may be an ordinary restart."""
-        (log,) = (ROOT / "chainwitness-data/logs").glob("taps-*.log")
-        before, old = log.stat().st_size, nodes_of(up)
-        up.send_signal(signal.SIGUSR2)
-        wait_for(lambda: len(now := nodes_of(up)) == 4 and not now & old and runs_only(NEXT, now), 60, "new nodes")
-        wait_for(is_healthy, 60, "a healthy cluster")
-        print(said := log.read_text()[before:])
-        return said.count("goes on with the logs of 1 of its 1 chains") == 3
-
-    assert any(hands_over() for _ in range(3))
+    (log,) = (ROOT / "chainwitness-data/logs").glob("taps-*.log")
+    reloaded = time.time()
+    up.send_signal(signal.SIGUSR2)
+    wait_for(lambda: len(now := nodes_of(up)) == 4 and not now & first and runs_only(NEXT, now), 60, "new nodes")
+    wait_for(is_healthy, 60, "a healthy cluster")
+    print(said := log.read_text())
+    assert said.count("goes on with the logs of 1 of its 1 chains") == 3
     shutil.rmtree(ROOT / FIRST)
 
     hook = Webhook(certificate)
@@ -165,6 +161,9 @@ def test():
     run("push", "add", "hook", origin + "/", "--tenant", "acme")
     drop_five(10)
     wait_for(lambda: any(b'"drop"' in body for _, body in hook.requests), 30, "the incident to be pushed")
+    # Only the chain's start, before its first packet, is a gap.
+    unknown = [each for each in verdicts() if each.get("contents") == "unknown"]
+    assert all(each["packets"] == 0 and seconds(each["last_time"]) < reloaded for each in unknown), unknown
     up.terminate()
     assert up.wait(30) == 0
     return False, f"{os.path.getsize(archive) >> 20} MiB"

@@ -240,4 +240,5 @@ def job():
     return bool(wrongs or lost or hubs > 2), (*seen, net.tally(verdicts))
 
 
-net.main(job)
+if __name__ == "__main__":
+    net.main(job)
