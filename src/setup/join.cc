@@ -6,6 +6,7 @@
 
 #include "access/identity.h"
 #include "base/text.h"
+#include "control/editions.h"
 #include "control/incarnation.h"
 #include "control/joining.h"
 #include "control/machine.h"
@@ -69,6 +70,7 @@ struct Doorman : std::enable_shared_from_this<Doorman> {
     for (const pb::GroupMember& member : state.groups().at(control::kControlGroup).members())
       welcome.add_control(member.address());
     if (!state.settings().export_key().empty()) welcome.set_cluster(control::cluster_name(state));
+    welcome.set_edition(edition_to_state(control::edition_of(state)));
     pb::JoinAnswer answer;
     answer.set_authority(authority.certificate_pem());
     answer.set_welcome(welcome.SerializeAsString());
@@ -180,6 +182,8 @@ Result<pb::Identity> join_cluster(const DataFolder& data, const control::JoinTok
     if (!answer) return answer.error();
     const auto welcome = open_answer(*answer, token, *keys);
     if (!welcome) return welcome.error();
+    if (Status spoken = program_editions().check(stated_edition(welcome->edition()), "the cluster"); !spoken)
+      return fail(spoken.error().code, "{}, and run this again", spoken.error().message);
     Status status =
         install(data, answer->authority(), *welcome, io::identity_in(welcome->certificate()), *keys);
     joined = mark_for(token) + welcome->certificate();
