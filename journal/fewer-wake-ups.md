@@ -45,8 +45,10 @@ Cores are of all 20 servers. *Old* is ee163eab, and *new* is 12381664 with these
 | New | 0.63 | 1.06 | 0.44 | 2.37 | 220; 133 | **97.2** |
 | Old | 0.73 | 1.49 | 0.49 | 2.94 | 313; 155 | **98.7** |
 | New | 0.54 | 0.95 | 0.37 | 2.06 | 189; 123 | 99.97 |
+| Old, with `--witness-for-each` | 0.79 | 1.25 | 0.52 | 2.82 | 332; 190 | 100 |
+| New, likewise | 0.73 | 0.98 | 0.47 | 2.42 | 210; 155 | 99.92 |
 
-The runs over 99% give 0.110 and 0.118 cores a server before, and 0.103 and 0.107 after: **about 8%.** The two others lost their packets to `timing_noise`, and were not traced.
+With the released lab that is 0.141 and 0.121 cores a server, in one pair whose old run had more jitter. Otherwise the runs over 99% give 0.110 and 0.118 cores a server before, and 0.103 and 0.107 after: **about 8%.** The two others lost their packets to `timing_noise`, and were not traced.
 To see whether seldom polls cost a lone chain its MACs, we ran `bench neighbours --servers 150 --chains 1 --simulated-seconds 12 --max-chain-rate 6000 --steal 0.1` with four seeds.
 Old and new covered 98.8 and 98.3%, 99.2 and 99.2, 96.7 and 97.1, and 96.6 and 96.6. The new held under one point more.
 
