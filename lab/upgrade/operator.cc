@@ -60,7 +60,7 @@ class Operator {
   }
 
   Status finish() {
-    const Status finished = until_done([&]() -> Status {
+    Status finished = until_done([&]() -> Status {
       const auto answer = ask<pb::ChangeAnswer>("POST", "upgrade/finish");
       if (!answer) return answer.error();
       return answer->waiting_for().empty()
