@@ -42,6 +42,15 @@ The stream had 6.7 to 8.1 Gbit/s, and up to 8.9 in the last two rows. **10 Gbit/
 **Two later runs were worse.** After DNS and a UDP flood, as the scoreboard has it, the stream read 69 and 13% clean, at 6.9 and 9.5 Gbit/s, which was 85 and 86% of its rate. Each had a witness's overflow of about 30 ms, 1 to 2 s in.
 The flood kept 88 and 92% of its rate, and was all clean.
 
+**Those stalls lasted about as long as one bank takes.** Five threads now shared a CPU, and we guessed that one lost it inside `MAP_POPULATE`, with its process's memory locked. So each page is now touched from user space. The lock itself was not traced.
+
+| In turns, at 6.6 to 8.7 Gbit/s | Clean, % | Share of the untapped rate, % |
+|---|---|---|
+| With `MAP_POPULATE` | 100; 100; 66; 100; 57 | 76; 84; 67; 74; 65 |
+| **Without** | **100; 100; 100; 100; 100** | 82; 75; 78; 71; 65 |
+
+The aim of 80% is missed. The scoreboard's order of clients was not run again.
+
 ## What stands in the way
 
 - **Growing costs about ten points of a 3 s transfer here,** and takes 3 to 4 s, during which the small ring must do. With pages that the machine has used it takes a tenth of that. We did not trace how it slows the stream from another core.

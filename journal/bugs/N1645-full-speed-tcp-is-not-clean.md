@@ -30,7 +30,8 @@ A trial in which only `Log::trim` kept its room timed out on a busy machine, and
 **Not done.** The highest rate that reads 99% clean is not known. In one run on four cores, 1 Gbit/s read 100%. An earlier run through `nat` counted 2.4 million `no_evidence` packets for about 0.9 million sent. In three runs of that command, at a load of 15 to 40, verdicts counted 0.3 to 0.9 million of 2.1 million sent, and none was clean. So that excess is neither repeated nor explained.
 
 **Since then** the first cause has been traced to [the making of the large rings](../making-rings-out-of-the-way.md), which kept the readers off their cores. With that mended, three runs of five read 100% clean, at 6.7 to 8.1 Gbit/s.
-The others read 69 and 13%, each after a stall of some 30 ms while rings were still being made. Through `nat`, 1 Gbit/s read clean and 5 did not. So this stays open.
+The others read 69 and 13%, each after a stall of some 30 ms while rings were still being made. With a likely cause of those mended too, five of five read 100%, at 6.6 to 8.7 Gbit/s.
+This stays open: 10 Gbit/s has not been shown, and through `nat` 1 Gbit/s read clean and 5 did not.
 
 **Test.** That script, which measures speed and so is not in the suite. No test can be expected to fail under this id: whether a verifier keeps up with a million packets a second turns on the machine and its load,
 and the simulator does not count CPU. The first cause alone does not turn on speed, and `WatcherTest.Open_U36_*` shows it.
