@@ -86,8 +86,8 @@ struct Doorman : std::enable_shared_from_this<Doorman> {
   const std::string authority_hash = control::hash_authority(authority.certificate_pem());
 };
 
-// Its settings would be overwritten, and with them a ledger node's or a gateway's place.
-Status check_is_an_edges(const DataFolder& data) {
+// Its settings would be overwritten, and with them the place of a ledger node, a gateway or another server.
+Status check_folder_suits(const DataFolder& data, const std::string& server) {
   std::error_code absent;
   if (exists(data.authority_key(), absent) || exists(data.unfinished(), absent)) {
     return fail(Code::kInvalid, "{} is a cluster's set-up folder; empty it, or name another with --data-dir",
@@ -100,6 +100,12 @@ Status check_is_an_edges(const DataFolder& data) {
     if (node.is_tap() || node.role == Role::kVerifier) continue;
     return fail(Code::kInvalid, "{} runs the {} '{}', and so needs a bundle", data.root.string(),
                 role_name(node.role), node.name);
+  }
+  for (const NodeSettings& node : settings->nodes) {
+    if (node.spec().host() == server) continue;
+    return fail(Code::kInvalid,
+                "the token is for server '{}', but {} runs the nodes of '{}'; to replace them, empty it",
+                server, data.root.string(), node.spec().host());
   }
   return {};
 }
@@ -171,7 +177,7 @@ void serve_joins(Runtime& runtime, raft::Host& host, control::Client& client, io
 
 Result<pb::Identity> join_cluster(const DataFolder& data, const control::JoinToken& token,
                                   const AskToJoin& ask) {
-  if (Status suits = check_is_an_edges(data); !suits) return suits.error();
+  if (Status suits = check_folder_suits(data, token.server()); !suits) return suits.error();
   const auto lock = io::lock_file(data.setup_lock());
   if (!lock) return lock.error();
   auto joined = io::read_file(data.joined());

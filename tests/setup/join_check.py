@@ -129,6 +129,9 @@ def scene(f):
     ):
         refuses(f.operator("server", "invite", *flags, check=False), cause)
     refuses(join(invite("s8"), f.folder("ledger-1")), "needs a bundle")
+    misplaced = invite("s6")  # N6452
+    refuses(join(misplaced, "s7"), "runs the nodes of 's7'")
+    assert join(misplaced, "s6").returncode == 0
     for body in "", "[]", "{}", '{"server": "s8", "token_key": "AA=="}', " " * 4000 + "{}":
         assert post("/v1/join", body)[0] in (400, 403), body
 
