@@ -41,7 +41,7 @@ The chain is watched in the kernel, has clean blocks, and tells five drops. No p
 
 Then the root gets another distribution's traps, and the link moves to a second copy. After a reload all three taps go on with their logs, the first copy is deleted, and five more drops reach a webhook by its name.
 
-In the first run, at a load average of about 100, the reload was an ordinary restart: 996 packets read `tap_blind`, with `tagger_restarted`, and all ten drops were told. Its logs were not kept, so the cause is unknown.
-The test now reloads up to three times, and prints the taps' log. In the next 20 runs, at load averages of 36 to 88, the first reload always handed over.
+In the first run, at a load average of about 100, the reload was an ordinary restart: 996 packets read `tap_blind`, with `tagger_restarted`, and all ten drops were told.
+Its author then let the test reload up to three times, which hid [N6450](bugs/N6450-a-slow-reload-is-a-restart.md). That is fixed, and the test again allows one reload and no gap.
 
 No real second distribution was tried, nor SELinux. The kernel was the build machine's.
