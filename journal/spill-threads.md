@@ -1,5 +1,7 @@
 # Taking the load off a verifier's one thread
 
+**This design won at half the size and lost at the full one, so it was taken out again.** It is bab6ab9d and 58455ac1. Both targets are still missed.
+
 With 500,000 flows, readers were behind for 8.6 to 10.1 s after a kill, and the slowest verdict took 2.0 to 3.5 s with no fault (not our own runs). [Four heirs halved it](where-a-failover-goes.md), so the limit was one thread.
 
 A developer (a model) had 8 cores of a shared machine, whose other cores were full. So the figures are of half the size: `bench failover --runs kill --flows 250000 --rate 500000 --seconds 12 --disturb-after 6`, with the ledgers, gateways and taps on the same 8 cores.
@@ -20,7 +22,7 @@ In an heir's first 0.75 s it was at 90 to 99%, decoding and faulting pages in, w
 | Its checkpoint, counts and sizes | In the step, on whichever thread (`Step`) |
 | Encoding and freeing 64 verdicts or more, and the checkpoint's patch | A spill thread |
 
-Heavy chains keep their side threads, now up to 32 and not 8.
+Heavy chains kept their side threads, up to 32 and not 8.
 
 | Other option | Why not |
 |---|---|
@@ -46,7 +48,31 @@ The parts were built together, so none has a figure by itself. The thread's prof
 
 **The cost** is about a fifth more CPU while it spills: wake-ups, and caches that are cold on both sides.
 
-## What stands in the way now
+## At full size
+
+On 32 idle cores, three runs each in turn, with seed 1 (not our own runs):
+
+| | 4ab57190 | 58455ac1 |
+|---|---|---|
+| No fault: slowest verdict, s | 1.94, 2.87, 2.01 | 2.06, 2.39, 2.79 |
+| No fault: the verifier's CPU, s | 35 to 36 | 41 to 44 |
+| Killed: readers behind, s | 9.4, 11.8, 9.4 | **13.1, 10.6, 13.7** |
+| Killed: verdicts decided by 2.2 and 2.0 s, in one run | 319,000 | 134,000 |
+
+The old build had all but four heavy chains current after 4.9 s, and those gained only 0.6 s a second. The new one kept 150 to 390 chains behind until 6 to 8 s.
+
+**The cause is not proved.** We had one profile at full size, on 12 cores of the shared machine, where it was 5 s late even with no fault.
+
+- The verifier's own thread was at only about 40%. Yet it took 150 ms to answer for its metrics, so it may have waited for a core or a lock. We have no profile of that time.
+- **One ledger node's thread was at 79%,** with writes and the tenants' reads, and no other node's but the verifier's was over 33%. Saved verdicts trailed the decided by 0.9 s.
+- A chain has one batch on its way at a time, of up to 15,700 verdicts. The heaviest makes about 78,000 a second, so it gains nothing once a write takes 200 ms. That would also explain the old build's slow tail.
+- By reading: a heavy chain steps again if any tap's news came during its step. Once the thread is slow that is always so, and each hop of a verdict then waits for 512 more steps.
+- An heir decided 515,000 verdicts by 2.0 s there, four times as many as on 32 cores. So more threads may themselves cost, in page faults or locks.
+
+A second try (fe1065a9, beside the main line) is untimed: no step unless a sweep asks for one, one wake-up for all the jobs of a sweep, no wait before a large write, and 8 and 4 threads.
+Next we would give a chain several batches on their way, spread the ledgers' leaders and reads, and only then spill.
+
+## What stood in the way at half the size
 
 | From the kill, s | What happens | Limit |
 |---|---|---|
@@ -55,7 +81,7 @@ The parts were built together, so none has a figure by itself. The thread's prof
 | to 2.8 | The ledgers take 700,000 verdicts, about 600,000 a second. | Their 2.5 to 2.9 cores |
 | to 3.3 | The readers fetch them. | The gateways' 1.2 cores |
 
-With no fault the thread is at a third, so it would be near two thirds at full size. A quarter of that is the kernel's, mostly waking threads. One job for several chains' steps would save it.
+With no fault the thread was at a third. A quarter of that is the kernel's, mostly waking threads. One job for several chains' steps would save it.
 
 ## Not built
 
@@ -65,5 +91,6 @@ With no fault the thread is at a third, so it would be near two thirds at full s
 
 ## Wrong guesses
 
+- That half the size on 8 cores would foretell the full size on 32. We landed it on that, before the full size was timed.
 - That walking other threads' verdicts was a fifth of the thread. It was on a starved machine, where nearly all chains had become heavy. `TimedSink` still walks them there, for 3% of what is left.
 - That a replay builds verdicts which the mark has passed. `Judge::pass_over` builds none. It must still deal their packets, for the MACs.

@@ -19,3 +19,5 @@ cores. All were a chain's first, which had waited out its MAC. The test's stall 
 **Test.** `Lateness.Open_K88_AShortStallLeavesAQuietChainCurrent`, expected to fail.
 
 **Cost.** None.
+
+**Measured again,** once, with the spill threads in, on four cores of a busy machine: `bench cluster --attach kernel --rate 12600 --chains 20 --servers 3 --seconds 80 --seed 7310`. Of 9,409 verdicts 99.92% came within 2 s, and the slowest after 2.31 s. So it still shows.

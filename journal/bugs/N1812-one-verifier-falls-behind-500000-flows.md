@@ -17,3 +17,5 @@ We had guessed at the allowance of questions. But a run asks 133, and a floor of
 **Why it is still open.** The study's patch brought the slowest verdict from 8 to 12 s down to 2.0 to 2.2 s on 32 idle cores, and the side threads have been rewritten since.
 We had only four cores of an overloaded machine. There 200,000 flows took 3.7 and 5.0 s, and with ee3e5331 4.4 and 2.7 s, which shows nothing. The verifier used 11.4 and 11.7 s of CPU in place of 15.0 and 14.1.
 It can be closed once `bench failover --runs none` on idle cores keeps up.
+
+**On 32 idle cores** (not our own runs) 4ab57190 keeps up: its slowest verdicts took 1.94, 2.87 and 2.01 s. That is still over the promised 2 s in two runs of three, so it stays open. [More threads did not help](../spill-threads.md).
