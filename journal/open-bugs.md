@@ -6,15 +6,6 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 
 - [U23](bugs/U23-busy-kernel-tagger-adds-6.md): A busy kernel tagger adds 6.7 to 8.6 ms at p99 against a max_delay of 3, and a shared train holds other tenants' packets, even with carries = "none".
 
-## Tampering reads clean, or gets no finding
-
-- [N5700](bugs/N5700-count-just-after-new-key.md): A count that begins within 3.5 s of a new key misses the injections of that time.
-- [N5701](bugs/N5701-count-misses-two-harms.md): While a chain is only counted, two kinds of harm by a function get no finding.
-
-## Other wrong answers
-
-- [N5600](bugs/N5600-wrong-verdicts-once-in-singles.md): One run of a busy server with single packets, on an overloaded machine, had five wrong verdicts.
-
 ## Crashes and hangs
 
 - [K59](bugs/K59-memory-past-its-limit.md): a verifier can outgrow `memory_mib`.
@@ -56,12 +47,10 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 - [N3380](bugs/N3380-reload-loses-left-chains-log.md): A reload of a witness that was taken out of a chain loses its unread log, so tampering in that backlog gets no finding.
 - [N4151](bugs/N4151-tight-chain-stays-counted.md): A busy chain whose share of `memory_mib` fits its steady load, but no replay, stays counted after one burst.
 - [N4300](bugs/N4300-deed-beside-overflow-only-doubted.md): In a few simulated seeds in 100,000, a deed beside a tap's overflow is only doubted, where the audit wants a finding.
-- [N4661](bugs/N4661-replay-forgets-the-paths-model.md): After a handoff up to 6 blocks in 100,000 are only intact that would have been clean, so `bench failover` exits 1.
 - [N4664](bugs/N4664-joiner-excuses-its-link.md): From an instance's listing until its tap is found up, a drop on the link to its stage is only doubted, though the packet was bound for another instance.
 - [N5202](bugs/N5202-two-seeds-read-unknown.md): Two simulated seeds read a few blocks as of unknown contents, for no cause that the checker knows.
 - [N5303](bugs/N5303-a-missed-frame-doubts-the-whole-side.md): A frame that a new port passes before its program is attached puts all of the chain's blocks of that time in doubt.
-- [N5304](bugs/N5304-taps-stall-at-a-port-change.md): On a heavily loaded machine, the taps of a server whose ports change sometimes fall silent for seconds.
-- [N5451](bugs/N5451-drop-gains-or-modify-after-a-kill.md): After a kill on an overloaded machine, a `drop` may gain `or modify`, so `bench failover` exits 1.
+- [N5304](bugs/N5304-taps-stall-at-a-port-change.md): While something else keeps Linux's lock on all interfaces busy, the taps of a server whose ports change fall silent for seconds.
 - [U7](bugs/U7-move-trimmed-checkpoint-excuses-injections.md): A function that may hold very many packets can inject with only a doubt for 30 s, after a move or a new key.
 - [U11](bugs/U11-capture-files-fewer-deeds-among.md): In capture files, fewer deeds among a NAT's lookalikes are found than at 207f277: 109, from 138.
 - [U34](bugs/U34-lone-chain-never-clean-beside.md): A lone chain is never clean beside Cilium, nftables ingress, RPS, generic XDP or a switch in user space, or under about 25 packets/s.
@@ -73,12 +62,10 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 
 - [H833](bugs/H833-altered-stream-counts-as-policy.md): In capture files, a function with nat and normalize that alters every segment and shifts its numbers is told only as a few injections.
 - [K80](bugs/K80-overload-loses-more.md): An overloaded inline tap loses about 40% of packets, far more than the excess.
-- [N1480](bugs/N1480-two-cpus-trade-held-connections.md): two flooding connections that trade CPUs as their spells end are now and then reordered at a `tx` point.
-- [N1686](bugs/N1686-stalled-cpu-reorders.md): a connection that leaves a stalled CPU overtakes its held frames after 50 ms.
 - [N1760](bugs/N1760-cutting-shaper-hides-aimed-drops.md): Aimed drops pass for congestion, up to what the queue lost of other traffic, and are then not pushed by default.
 - [N1811](bugs/N1811-injection-leaves-its-block-under-overload.md): Under overload, an injection can leave its block.
 - [N3461](bugs/N3461-key-then-path-uncounts-injections.md): After one lost packet, a new key and then a new path, injections on any hop are shown as sequels with `packets: 0`.
-- [N5802](bugs/N5802-own-packets-cost-a-checkpoint.md): A chain whose function sends packets of its own saves a checkpoint with most verdicts, which doubles its verifier's CPU.
+- [N6103](bugs/N6103-one-reorder-after-a-kill.md): One run of a test that kills the tagger during a long spell delivered a connection out of order.
 - [U16](bugs/U16-about-30-s-after-upgrade.md): For about 30 s after an upgrade, a lost core or a move under tampering, real deeds are shown as sequels with packets: 0 and not counted.
 - [U42](bugs/U42-upgrade-raises-up-five-coverage.md): An upgrade raises up to five coverage_lost incidents a chain, and two restarts of 2 s within 30 s make a warning.
 - [U44](bugs/U44-tagger-tcx-program-stays-good.md): A tagger's tcx program stays for good on an interface that moves to another namespace.
