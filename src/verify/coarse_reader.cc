@@ -46,7 +46,7 @@ void CoarseReader::on_tallies(size_t point, std::vector<tap::Tally> tallies, Nan
   if (!clock_jumped_) count();
 }
 
-bool CoarseReader::tend(Nanos lease_end, bool is_shed) {
+bool CoarseReader::tend(Nanos lease_end) {
   if (clock_jumped_) return false;
   const Nanos now = runtime_.now();
   lease_end_ = lease_end;
@@ -58,17 +58,9 @@ bool CoarseReader::tend(Nanos lease_end, bool is_shed) {
   save();
   const bool has_served = verifier_.counted_through() > now - kCountedUpTo &&
                           verifier_.reported_through() > kLongAgo &&
-                          ((verifier_.has_eased() && !is_shed) || verifier_.reported_through() > began_ + options_.spell);
+                          (verifier_.has_eased() || verifier_.reported_through() > began_ + options_.spell);
   const bool has_ended = verifier_.reported_through() > options_.path_ends && feeds_.have_ended(now);
   return !is_held_up && !has_served && !has_ended;
-}
-
-bool CoarseReader::try_to_end() {
-  if (clock_jumped_) return true;
-  count();
-  if (verifier_.counted_through() <= runtime_.now() - kCountedUpTo) return false;
-  save();
-  return verifier_.reported_through() > kLongAgo;
 }
 
 bool CoarseReader::is_written_off(size_t point) const {
@@ -88,7 +80,6 @@ void CoarseReader::count() {
   Nanos through = std::min(lease_end_, now);
   for (size_t point = 0; point < feeds_.size(); ++point) {
     feeds_.read_lapses(point, runtime_.now(), [&](const tap::Lapse& lapse, Nanos offset, Nanos error) {
-      if (lapse.kind == tap::Lapse::Kind::kOverloaded) options_.on_overloaded(lapse.to + offset);
       verifier_.add(point, lapse, offset, error);
     });
     if (!is_written_off(point)) {

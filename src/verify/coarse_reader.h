@@ -17,7 +17,6 @@ class CoarseReader final : private TapLink::Reader {
     size_t bytes = SIZE_MAX;   // That it may take.
     std::function<void(const Verdict&)> on_verdict;
     Nanos path_ends = kForever;  // If the feeds expect their end: no packet takes the next path before this.
-    std::function<void(Nanos)> on_overloaded;  // A tap has said so at that time.
   };
 
   CoarseReader(Runtime& runtime, const recover::Span& span, ChainFeeds& feeds, ChainList& list,
@@ -28,10 +27,7 @@ class CoarseReader final : private TapLink::Reader {
 
   // Call it a few times a second. It counts no log past `lease_end`. Returns false once the spell is over,
   // and a ChainVerifier should go on from the list's checkpoint.
-  bool tend(Nanos lease_end, bool is_shed);
-
-  // Whether a ChainVerifier could go on from about 4 s ago. It saves a report if it can.
-  bool try_to_end();
+  bool tend(Nanos lease_end);
 
  private:
   const std::string& tenant() const override { return options_.tenant; }

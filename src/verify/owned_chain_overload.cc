@@ -16,8 +16,6 @@ constexpr Nanos kRelapseWithin = 30 * kSecond;
 constexpr Nanos kShortestSpell = 4 * kSecond;
 constexpr Nanos kLongestSpell = 32 * kSecond;
 
-constexpr Nanos kBetweenSpells = 2 * kSecond;  // For a shed chain's records.
-
 constexpr Nanos kTapRepeatsWithin = 400 * kMillisecond;  // That it is overloaded.
 constexpr Nanos kLongestStagger = 2 * kMillisecond;
 
@@ -78,39 +76,21 @@ void OwnedChain::give_up_backlog(std::string_view why) {
     return resume();
   }
   spdlog::warn("chain {} {}, so its packets are only counted for now", settings_.id(), why);
-  is_counted_for_tap_ = shed_;
   const bool has_relapsed = now < coarse_until_ + kRelapseWithin;
   coarse_spell_ = has_relapsed ? std::min(2 * coarse_spell_, kLongestSpell) : kShortestSpell;
   coarse_ = std::make_unique<CoarseReader>(
       host_.runtime, span, feeds_, *list_,
       CoarseReader::Options{tenant(), coarse_spell_, decided_, host_.memory.room_of(tenant()),
                             [this](const Verdict& verdict) { host_.counters.add(verdict); },
-                            next_path_ ? next_path_->not_before(kForever) : kForever,
-                            [this](Nanos time) { note_overloaded(time); }});
+                            next_path_ ? next_path_->not_before(kForever) : kForever});
 }
 
 void OwnedChain::tend_coarse() {
   note_clocks();
   if (has_one_clock_ && replica_clocks_->through() < kForever) replica_clocks_->ask([] {});  // For next time.
-  const bool goes_on = coarse_->tend(may_accuse_until(), shed_);
-  relay_shedding();
-  if (goes_on && !(is_counted_for_tap_ && !shed_ && coarse_->try_to_end())) return;
+  if (coarse_->tend(may_accuse_until())) return;
   catch_up_ = CatchUp();
   rewind();
-}
-
-void OwnedChain::note_overloaded(Nanos time) {
-  tap_overloaded_at_ = std::max(tap_overloaded_at_, std::min(time, host_.runtime.now()));
-}
-
-// No block of a shed chain can be clean, and the packets that only some of its taps have logged are dear to
-// decide.
-bool OwnedChain::count_if_shed() {
-  if (!shed_ || host_.runtime.now() < coarse_until_ + kBetweenSpells || !clocks_recalled_ || next_path_ ||
-      list_->skipping() || list_->mark().log == 0 || list_->checkpoint().place.cursors_only)
-    return false;
-  give_up_backlog("is shed by a tap");
-  return true;
 }
 
 bool OwnedChain::has_overloaded_tap() const {
