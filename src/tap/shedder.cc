@@ -125,8 +125,10 @@ bool Shedder::starves_verifier(Nanos wait, Nanos now) {
 void Shedder::look(Nanos now, std::span<const Load> loads) {
   const Strain strain = measure(now, loads);
   const Nanos step = std::min(now - std::exchange(looked_at_, now), kSecond);
-  // The packets from before a cut came faster than they are read, so their lag grows until the last is through.
-  if (now - strain.lag < cut_at_ + kLookEvery / haste() && now < cut_at_ + kSecond) settled_at_ = std::max(settled_at_, now);
+  // The packets from before a cut came faster than they are read, so their lag grows until the last is
+  // through.
+  if (now - strain.lag < cut_at_ + kLookEvery / haste() && now < cut_at_ + kSecond)
+    settled_at_ = std::max(settled_at_, now);
   const bool was_behind =
       std::exchange(behind_, strain.lag > kBehind || strain.overflows || fill_ > kFilling);
   lost_ = was_behind && behind_ && now > settled_at_ ? std::max<Nanos>(lost_ + strain.lost, 0) : 0;

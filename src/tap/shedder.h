@@ -96,7 +96,7 @@ class Shedder {
   double able_ = 0;    // What the node could watch at its own last one.
   double fill_ = 0;
   Nanos looked_at_ = kLongAgo;
-  Nanos cut_at_ = kLongAgo;  // By this node or another.
+  Nanos cut_at_ = kLongAgo;      // By this node or another.
   Nanos settled_at_ = kLongAgo;  // Until then the backlog of the last cut hides what that has gained.
   Nanos losing_since_ = 0;       // Since then it has been behind, and has lost `lost_`.
   Nanos lost_ = 0;

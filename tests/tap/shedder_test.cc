@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include <deque>
+
 namespace cw::tap {
 namespace {
 
@@ -88,6 +90,48 @@ TEST_F(Shedding, K85_TakesOnlyFromTheBusiestTenantThoughAnothersChainIsBusierTha
   offer(380'000);
   run(60 * kSecond);
   EXPECT_THAT(ever_shed, testing::AllOf(testing::Not(IsEmpty()), testing::Each(testing::Lt(16))));
+}
+
+// A ring is read in order, so the lag goes on growing after a cut, until the packets from before it are
+// through.
+size_t cuts_of_ring(double room) {
+  constexpr Nanos kStep = kMillisecond;
+  constexpr double kReadInAStep = 100;
+  Shedder shedder(0.75, 3);
+  std::vector<Shedder::Load> loads(16);
+  for (ChainId id = 0; id < loads.size(); ++id) loads[id] = {id, "flooder"};
+  std::deque<std::pair<Nanos, double>> ring;
+  double waiting = 0;
+  size_t cuts = 0;
+  for (Nanos now = kSecond; now < 3 * kSecond; now += kStep) {
+    ring.emplace_back(now, 0);
+    for (Shedder::Load& load : loads) {
+      constexpr int kPackets = 12;
+      load.packets += kPackets;
+      ring.back().second += shedder.shed().contains(load.chain) ? 0 : kPackets;
+    }
+    waiting += ring.back().second;
+    for (double left = kReadInAStep; left > 0 && !ring.empty();) {
+      const double read = std::min(left, ring.front().second);
+      left -= read;
+      waiting -= read;
+      if ((ring.front().second -= read) == 0) ring.pop_front();
+    }
+    if (!shedder.is_due(now)) continue;
+    for (Shedder::Load& load : loads) {
+      load.counted_through = now;
+      load.lag = ring.empty() ? 0 : now - ring.front().first;
+      load.fill = waiting / room;
+    }
+    const size_t before = shedder.shed().size();
+    shedder.look(now, loads);
+    cuts += shedder.shed().size() > before ? 1 : 0;
+  }
+  return cuts;
+}
+
+TEST(ShedRing, K56_OneCutThatIsEnoughGetsNoSecond) {
+  for (double room = 8000; room < 100'000; room *= 1.3) EXPECT_EQ(cuts_of_ring(room), 1) << room;
 }
 
 TEST_F(Shedding, Open_K56_ALoneChainAtTwiceTheLoadLosesLittleMoreThanTheExcess) {
