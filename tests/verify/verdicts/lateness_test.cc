@@ -68,6 +68,23 @@ TEST_F(HeavyChain, ReadsAsBehindAfterAFailoverUntilItHasCaughtUp) {
   EXPECT_LT(rig_.lag(), kBehind);
 }
 
+// A benchmark waits 20 s for the last verdicts. Here a step takes longer than that, for a whole minute.
+TEST_F(HeavyChain, G5_GetsEveryVerdictOrRecordHoweverLate) {
+  fail_over();
+  rig_.verifier().set_disk_time(25 * kSecond);
+  Nanos most_lag = 0;
+  for (int second = 0; second < 60; ++second) {
+    rig_.run_traffic(kSecond);
+    most_lag = std::max(most_lag, rig_.lag());
+  }
+  EXPECT_GT(most_lag, 20 * kSecond);
+  rig_.verifier().set_disk_time(kMillisecond);
+  rig_.world().run_for(40 * kSecond);
+  EXPECT_LT(rig_.lag(), kBehind);
+  EXPECT_THAT(rig_.finish().kinds_of_wrong,
+              testing::Not(testing::Contains(testing::AnyOf(Audit::kFalseClean, Audit::kSkipped))));
+}
+
 // Open: K63
 TEST_F(HeavyChain, Open_K58_K63_LosesOnlyWhatItsTapsLost) {
   fail_over();
