@@ -102,14 +102,33 @@ bool Transit::take_copy(uint64_t name, Entry& entry) {
 }
 
 // Returns the state of the entry that it has taken, if one fits.
-[[gnu::always_inline]] inline std::optional<uint64_t> Transit::take(const Packets& packets, size_t index) {
-  const auto oldest = inside_.find(packets.names[index]);
+[[gnu::always_inline]] inline std::optional<uint64_t> Transit::take(uint64_t name, uint64_t left,
+                                                                    const Packets& packets) {
+  const auto oldest = inside_.find(name);
   if (oldest == inside_.end()) return std::nullopt;
   const uint64_t entered = oldest->second.state;
-  const uint64_t left = packets.state(index);
   if (entered != left && entered != kAnyState && !packets.allows(entered, left)) return std::nullopt;
-  if ((left & kPiece) == 0 && !take_copy(packets.names[index], oldest->second)) inside_.erase(oldest);
+  if ((left & kPiece) == 0 && !take_copy(name, oldest->second)) inside_.erase(oldest);
   return entered;
+}
+
+// An exit that may be either of two entries takes both, and both names are recalled. So no other is excused.
+[[gnu::always_inline]] inline std::optional<uint64_t> Transit::take(const Packets& packets, size_t index) {
+  const std::optional<uint64_t> own = take(packets.names[index], packets.state(index), packets);
+  if (packets.aliases.empty() || packets.aliases[index] == 0 ||
+      packets.aliases[index] == packets.names[index]) [[likely]]
+    return own;
+  const std::optional<uint64_t> other = take(packets.aliases[index], packets.state(index), packets);
+  if (!own || !other) return own ? own : other;
+  recall(packets.names[index], *own);
+  recall(packets.aliases[index], *other);
+  return merged(*own, *other);
+}
+
+std::optional<uint64_t> Transit::recalled_state(const Packets& packets, size_t index) const {
+  const std::optional<uint64_t> own = recalled_state(packets.names[index], packets.state(index));
+  if (own || packets.aliases.empty() || packets.aliases[index] == 0) return own;
+  return recalled_state(packets.aliases[index], packets.state(index));
 }
 
 void Transit::recall(uint64_t name, uint64_t state) {
@@ -145,7 +164,7 @@ void Transit::leave(const Packets& packets, Time time, bool in_shadow, std::vect
   assert(entered.empty() || entered.size() == names.size());
   take_unnamed(names.size());
   const size_t first_deeds = out.size();
-  const bool recalls = !rules_.may_send && (in_shadow || !recalled_.empty());
+  const bool recalls = !rules_.may_send && (in_shadow || !recalled_.empty() || !packets.aliases.empty());
   const bool has_former = !former.names.empty();
   for (size_t index = 0; index < names.size(); ++index) {
     if (recalls && index + kPrefetchedNames < names.size())
@@ -157,13 +176,16 @@ void Transit::leave(const Packets& packets, Time time, bool in_shadow, std::vect
     if (!taken) taken = take(packets, index);
     std::optional<uint64_t> recalled;
     if (recalls && (taken || !is_unentered)) {
-      recalled = recalled_state(names[index], left);
-      if (const auto other = has_former ? recalled_state(former.names[index], left) : std::nullopt)
+      recalled = recalled_state(packets, index);
+      if (const auto other = has_former ? recalled_state(former, index) : std::nullopt)
         recalled = merged(*other, recalled.value_or(*other));
     }
     if (!entered.empty())
       entered[index] = taken || recalled ? std::max(taken.value_or(0), recalled.value_or(0)) : kAnyState;
-    if (taken && recalls && (in_shadow || recalled)) recall(names[index], *taken);
+    if (taken && recalls && (in_shadow || recalled)) {
+      recall(names[index], *taken);
+      if (!packets.aliases.empty() && packets.aliases[index] != 0) recall(packets.aliases[index], *taken);
+    }
     if (taken || recalled || rules_.may_send) [[likely]]
       continue;
     const auto knows = [&](uint64_t name) {

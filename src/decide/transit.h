@@ -83,7 +83,8 @@ class Transit {
     std::span<const uint64_t> names;
     std::span<const uint64_t> states;
     std::function<bool(uint64_t entered, uint64_t left)>
-        allows;  // An exit to take an entry in another state.
+        allows;                         // An exit to take an entry in another state.
+    std::span<const uint64_t> aliases;  // Of exits: the name by which each may have entered instead, or 0.
   };
 
   explicit Transit(const Rules& rules) : rules_(rules), recalled_(rules.kept, rules.most_inside) {}
@@ -144,6 +145,8 @@ class Transit {
 
   uint64_t merged(uint64_t state, uint64_t other) const;
   std::optional<uint64_t> take(const Packets& packets, size_t index);
+  std::optional<uint64_t> take(uint64_t name, uint64_t left, const Packets& packets);
+  std::optional<uint64_t> recalled_state(const Packets& packets, size_t index) const;
   std::optional<uint64_t> recalled_state(uint64_t name, uint64_t left) const;
   void take_unnamed(size_t exits);
   Millis millis(Nanos time) const;

@@ -76,7 +76,7 @@ void Log::take_aliases(const PackedPackets& packets) {
   for (const Digest digest : packets.digests()) {
     if (const auto alias = aliases_.extract(digest)) open_.aliases.push_back(alias.mapped());
   }
-  std::ranges::sort(open_.aliases, {}, &Alias::packet);
+  std::ranges::stable_sort(open_.aliases, {}, &Alias::packet);
 }
 
 void Log::store(const Run& run, Nanos first, Nanos last, const PackedPackets& packets, Sum digests) {

@@ -42,8 +42,8 @@
 //
 //   tally      = u8 (1 evicted, 2 tied, 4 twice: by the former key too), var aliases, [var packets, ago
 //   first, ago last],
-//                and unless evicted: name for each packet, alike until all are covered,
-//                [u56 header, u56 as on a routed link], ties?
+//                and unless evicted: name for each packet, alike until all are covered, u8 has aliases, u56
+//                alias for each packet?, [u56 header, u56 as on a routed link], ties?
 //   name       = u56 digest, u8 marks
 //   alike      = var (packets * 16 + harmed * 8 + unentered * 4 + health), var (envelope xor the last one)
 //

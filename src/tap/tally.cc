@@ -21,6 +21,8 @@ void write_packets(Writer& out, const auto& tally) {
                static_cast<uint8_t>(alike.health));
     out.varint(alike.envelope ^ std::exchange(last, alike.envelope));
   }
+  out.fixed(tally.alias_names.empty() ? 0 : 1, 1);
+  for (const Digest alias : tally.alias_names) out.fixed(alias, kDigestBytes);
   out.varint(tally.routed.size());
   for (const RoutedHeader& header : tally.routed) {
     out.fixed(header.plain, kEnvelopeBytes);
@@ -42,6 +44,8 @@ void read_packets(Reader& in, size_t count, auto& tally) {
                                last, (head & 8) != 0});
     left -= packets;
   }
+  if (in.fixed(1) != 0) tally.alias_names.resize(count);
+  for (Digest& alias : tally.alias_names) alias = in.fixed(kDigestBytes);
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
     const RoutedHeader header{in.fixed(kEnvelopeBytes), in.fixed(kEnvelopeBytes)};
     if (left > tally.names.size() || (!tally.routed.empty() && header.plain <= tally.routed.back().plain))
@@ -55,8 +59,22 @@ Tally::Alike alike_of(const Run& run, const Sighting& packet, Envelope envelope)
           std::ranges::binary_search(run.unentered, as_harmed(packet.digest))};
 }
 
+// Copies take their aliases in order, and the last serves for any that are left.
+std::vector<Digest> alias_names_of(const Run& run, const PackedPackets& packets, Digest Alias::* name) {
+  std::vector<Digest> names(run.aliases.empty() ? 0 : packets.size());
+  std::vector<uint32_t> taken(run.aliases.size());
+  for (size_t index = 0; index < names.size(); ++index) {
+    const auto own =
+        std::ranges::equal_range(run.aliases, packets.sighting(index).digest, {}, &Alias::packet);
+    if (!own.empty())
+      names[index] = own[std::min<size_t>(taken[own.begin() - run.aliases.begin()]++, own.size() - 1)].*name;
+  }
+  return names;
+}
+
 Tally::Former former_of(const Run& run, const PackedPackets& packets) {
   Tally::Former former;
+  if (!packets.formers().empty()) former.alias_names = alias_names_of(run, packets, &Alias::former);
   for (size_t index = 0; const KeyedName& name : packets.formers()) {
     const Sighting own = packets.sighting(index);
     former.names.push_back(name.digest | (packets.is_ip(index++) ? 0 : Tally::Former::kIsNotIp));
@@ -81,6 +99,7 @@ Tally Tally::of(Run run, const PackedPackets& packets, Tallying wanted) {
     return tally;
   }
   tally.ties = std::move(run.ties);
+  tally.alias_names = alias_names_of(run, packets, &Alias::digest);
   if (wanted.formers) tally.former = former_of(run, packets);
   for (const RoutedHeader& header : run.routed) tally.routed.push_back({header.plain, header.routed});
   tally.names.resize(packets.size());

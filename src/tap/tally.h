@@ -58,6 +58,7 @@ struct Tally {
     std::vector<uint64_t> names;  // With that flag in place of the marks.
     std::vector<Alike> envelopes;
     std::vector<RoutedHeader> routed;
+    std::vector<Digest> alias_names;
 
     bool operator==(const Former&) const = default;
   };
@@ -68,7 +69,8 @@ struct Tally {
   bool is_evicted() const { return names.empty() && stretches.front().packets > 0; }
   size_t weight() const {
     return 1 + names.size() + stretches.size() + envelopes.size() + 2 * (ties.size() + routed.size()) +
-           former.names.size() + former.envelopes.size() + 2 * former.routed.size();
+           alias_names.size() + former.alias_names.size() + former.names.size() + former.envelopes.size() +
+           2 * former.routed.size();
   }
 
   std::vector<Stretch> stretches;    // At least one. An empty or evicted run has just one, of any length.
@@ -76,6 +78,7 @@ struct Tally {
   std::vector<Alike> envelopes;      // Of all those.
   std::vector<RoutedHeader> routed;  // As in the run, without the former ones.
   uint32_t aliases = 0;              // A tap above may have logged so many with other digests.
+  std::vector<Digest> alias_names;   // Those, for each packet or for none. It is 0 if that has none.
   Ties ties;
   Former former;  // Empty unless it is wanted, and the tap has it for every packet.
 

@@ -69,9 +69,16 @@ decide::Transit::Packets EnvelopeRule::read(const Tallied& packets, std::span<co
       room.states[index] = state;
     }
   }
+  room.aliases = packets.aliases;
+  for (size_t index = 0; uint64_t& alias : room.aliases) {
+    const uint64_t name = packets.names[index];
+    if (alias != 0) alias ^= (name & ~Transit::kNameMask) ^ name ^ room.names[index];
+    ++index;
+  }
   for (const uint32_t piece : packets.pieces) room.states[piece] |= Transit::kPiece;
   return {room.names, room.states,
-          [this, routed](uint64_t entered, uint64_t left) { return allows(entered, left, routed); }};
+          [this, routed](uint64_t entered, uint64_t left) { return allows(entered, left, routed); },
+          room.aliases};
 }
 
 uint8_t EnvelopeRule::ttl_in(uint64_t state) const {

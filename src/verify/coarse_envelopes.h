@@ -14,12 +14,13 @@ struct Tallied {
   // Uses up as much of `envelopes` as these have.
   static Tallied take(std::span<const uint64_t> names, std::span<tap::Tally::Alike>& envelopes);
 
-  void add(std::span<const uint64_t> more, tap::Tally::Alike alike);     // Whatever `alike.packets` says.
-  size_t weight() const { return names.size() + 2 * envelopes.size(); }  // In names.
+  void add(std::span<const uint64_t> more, tap::Tally::Alike alike);  // Whatever `alike.packets` says.
+  size_t weight() const { return names.size() + aliases.size() + 2 * envelopes.size(); }  // In names.
 
   std::vector<uint64_t> names;
   std::vector<tap::Tally::Alike> envelopes;
-  std::vector<uint32_t> pieces;  // The places of those that are only a piece of a packet, and not the last.
+  std::vector<uint64_t> aliases;  // As in decide::Transit. Only an exit's count.
+  std::vector<uint32_t> pieces;   // The places of those that are only a piece of a packet, and not the last.
 };
 
 // What one hop must keep of a packet besides its digest, in the terms of a decide::Transit. The bits that it
@@ -29,6 +30,7 @@ class EnvelopeRule {
   struct Room {
     std::vector<uint64_t> names;
     std::vector<uint64_t> states;
+    std::vector<uint64_t> aliases;
   };
 
   // With `has_two_headers`, a tap of the chain may be unable to tell whether a packet came by a routed link.

@@ -217,6 +217,14 @@ std::shared_ptr<CoarseVerifier::Inner> CoarseVerifier::inner_of(
     uint64_t name = each.name;
     if (each.is_piece) inner->named.packets.pieces.push_back(inner->places.size());
     inner->places.push_back(place);
+    // A tie says what a packet was, whatever its id.
+    const auto alias_in = [&](const Tallied& packets) {
+      return each.name == own.names[place] && !packets.aliases.empty() ? packets.aliases[place] : 0;
+    };
+    if (!own.aliases.empty()) {
+      inner->named.packets.aliases.push_back(alias_in(own));
+      if (has_former) inner->former.aliases.push_back(alias_in(stretch.former.packets));
+    }
     if (has_former) {
       const uint64_t listed = stretch.former.packets.names[place];
       const bool is_untied = name == own.names[place];
@@ -250,10 +258,6 @@ void CoarseVerifier::add(size_t index, tap::Tally tally, Nanos offset, Nanos err
     return add_unlogged(source, whole,
                         is_tied ? Allowances::kAny : tally.stretches.front().packets + tally.aliases);
   }
-  for_each_hop(source, kBefore, [&](Hop& hop) {
-    excuse_exits(hop, whole, tally.aliases);
-    hop.injections.add(whole.lo, whole.hi, tally.aliases);
-  });
   excuse_unheard_of(source, whole);
 
   const bool has_former = !tally.former.names.empty() && source.version->former != 0;
@@ -276,6 +280,12 @@ void CoarseVerifier::add(size_t index, tap::Tally tally, Nanos offset, Nanos err
           Tallied::take(std::span(tally.former.names).subspan(first, listed.packets), former_envelopes),
           tally.former.routed};
     }
+    const auto part_of = [&](std::span<const Digest> all) {
+      return all.empty() ? std::vector<uint64_t>()
+                         : std::vector(all.begin() + first, all.begin() + first + listed.packets);
+    };
+    stretch.own.packets.aliases = part_of(tally.alias_names);
+    if (has_former) stretch.former.packets.aliases = part_of(tally.former.alias_names);
     const auto inner_end = std::ranges::lower_bound(next_inner, inner.end(), first + listed.packets, {},
                                                     &recover::InnerName::place);
     if (has_inner)

@@ -204,6 +204,35 @@ TEST(CoarseTransit, RecallsCopiesThatMetAShadow) {
   }
 }
 
+// Linux gives each packet another IP id on its way.
+TEST(CoarseCount, N6001_AnAliasExcusesNoOtherPacket) {
+  pb::Chain chain;
+  chain.mutable_tagger()->set_node("a");
+  chain.mutable_exit()->set_node("b");
+  chain.set_key(std::string(Key::kSize, 'k'));
+  CoarseVerifier verifier(chain, {});
+  const auto give = [&](size_t end, const std::vector<Digest>& digests, std::vector<tap::Alias> aliases) {
+    tap::PackedPackets packets;
+    for (const Digest digest : digests) packets.add(Sighting{digest, kSecond}, {});
+    const tap::Run run{.count = static_cast<uint32_t>(digests.size()),
+                       .first = kSecond,
+                       .last = kSecond,
+                       .aliases = std::move(aliases)};
+    verifier.add(end, tap::Tally::of(run, packets, {}), 0, kError);
+  };
+  for (const size_t end : {0, 1}) verifier.start(end, {.log = 1, .since = kLongAgo}, 0, kError);
+  verifier.advance(-kSecond, kLongAgo);
+  // 4 is dropped, and 15 is injected. The first 13 entered as 3, and the second as it is.
+  give(0, {1, 2, 3, 13, 4}, {});
+  give(1, {11, 12, 13, 13, 15}, {{11, 1}, {12, 2}, {13, 3}, {15, 5}});
+  verifier.advance(kLength, kLongAgo);
+  Verdict verdict{.flow = kStrayFlow};
+  verifier.take_report().value().stray.notes.tell_findings(verdict);
+  std::map<Kind, uint64_t> told;
+  for (const Finding& found : verdict.findings) told[found.kind] += found.packets + found.sequels;
+  EXPECT_THAT(told, testing::ElementsAre(testing::Pair(Kind::kDrop, 1), testing::Pair(Kind::kInject, 1)));
+}
+
 TEST(CoarseTransit, TellsByNumberWhatItHadNoRoomToName) {
   decide::Transit transit({.limit = kSecond, .kept = kSecond, .most_inside = 3});
   std::vector<decide::Transit::Deeds> deeds;
