@@ -84,6 +84,43 @@ The runs below are single ones of 14 s with `--share 0.46`. The machine was so f
 A tap compares the wall clock with its thread's own while it works off a backlog. It waits that long only if no core is idle, so its work is then taken from the tap that cut.
 **The price:** taps on other servers no longer spare the verifier. In the simulator a chain of 60,000 packets/s that one tap sheds took about three times as long to play as one that all shed. Its drops on the other links are told.
 
+## One cut
+
+A developer (a model) made these runs of `--rate 200000 --share 0.40 --seconds 16`, on eight cores that no build used. The lab's jitter was 0.3 to 0.5 ms. None had a wrong verdict.
+On four cores it was 1.5 and 8.8 ms, and two runs there covered 16 and 1%, much of the loss being `timing_noise`.
+
+The logs showed a second cut about 130 ms after the first, which left 25,000 packets a second of the 100,000 that the server can watch. A cut waited for as long as the lag had been.
+But the packets from before it came faster than they are read, so their lag goes on growing. It now waits until the ring is read past the cut.
+
+| | Coverage | Neighbours | Recovery |
+|---|---|---|---|
+| Before | 14% | 100% | 2.8 s |
+| The verifier counts a chain while a tap sheds it, alone | 15% | 99.95% | 7.7 s |
+| That, and the wait | 23% | 78% | 7.9 s |
+| **The wait alone** | 36%, and 10% | 100%, and 99.5% | 4.9 s, and 10.4 |
+
+Counting a shed chain was committed and reverted ("Count a chain while a tap sheds it"). We guessed that it would free the verifier of the dear packets around a cut, but each spell ends in a seam that is as dear, and the chain stays behind for seconds.
+
+**40% is still missed, and so is the recovery.** The floor is 50%. A first cut leaves at most 38%, and the run of 36% had just that one for ten seconds.
+In the run of 10% it was too small by a chain, and six more cuts followed, 1.6 s or more apart, while the verifier took 0.25 of the 0.40 for 15,000 packets a second.
+Profiles of other runs show that time spread over the core's work beside gaps, with no function over 3%. So each cut costs the verifier more than it saves for some seconds, and that passes for overload. That is the next thing to mend.
+
+## Junk on the real programs
+
+`tests/finds/plane/junk_on_one_link_hides_no_drop.py` floods one link for 12 s, while the other link and the function drop 100 packets each. Each row is one run, with everything on three cores of a busy machine.
+
+| Flooded link | Junk a second | Drops told, of 200 | The taps that lost packets |
+|---|---|---|---|
+| Last | 7.3 million, the most that two senders could | 200 | The exit |
+| Last | 2 million | 200 | The exit |
+| Last | 1 million, twice | 200 | None |
+| First | 200,000 | 200 | None |
+| First | 1 million | **0**, which was [N6001](bugs/N6001-aliases-hide-deeds-from-a-count.md) | None |
+| First, with that mended | 500,000 | 200 | None |
+| First | 4.3 million, and 1 million in another run | **0** | The witness, and in the former the exit |
+
+Junk on the first link passes every later tap. Once those have no time, they shed the chain and say so, and the drops beside them are only excused ([K34](bugs/K34-junk-buys-excuse.md)).
+
 ## What is left
 
 - **Coverage.** A first cut leaves three quarters of what the taps got through, and chains are lumps: the next to come back may add half again. A failed try costs the flooder seconds. Shed chains still cost the verifier about 10 ms a second each.

@@ -1,6 +1,6 @@
 # G5: Two overloaded runs ended with 128,709 and 982 packets that had no verdict, and nobody checked that one came.
 
-Status: open
+Status: not a bug
 Class: LATE
 
 Nearly all were the checker's own: see [true-fates.md](../true-fates.md) and `RandomHistories.G5_RightVerdictsPass`. The rest were the old verifier's, where its taps' rings overflowed, and went with [deciding by counts](../deciding-by-counts.md).
@@ -26,4 +26,7 @@ Another developer (a model) ran the command with a lab that waits 200 s for the 
 Verdicts took up to 19.9, 18.1 and 19.5 s. On two cores the first two offered 40 and 49 thousand. In all five every packet had its verdict or record, and none was wrong.
 The checker counts a packet as unjudged only while its reader is told that it is behind, so the two old runs may just have ended too soon. But no new run had a verdict over 20 s late, so that is not shown.
 
-**Test.** None can show it on one machine. No fault is known, so there is nothing to expect: the lab starves before the verifiers are 20 s late, and how late they are turns on the machine's speed.
+**Real programs** cannot show it on one machine: the lab starves before the verifiers are 20 s late, and how late they are turns on the machine's speed.
+
+**Closed,** by a developer (a model), with the check that was lacking. In `HeavyChain.G5_*` each step takes 25 s for a minute, so verdicts are over 20 s late, and in the end every block has its verdict or record.
+Seeds 93007 and 93009 of the command above ran again on three cores. They offered 70 and 61 thousand packets/s, verdicts took up to 15 and 18 s, and no packet lacked one. The two old runs cannot be repeated.

@@ -29,3 +29,6 @@ What the last 3 MB over the limit are was not traced. Runs that wait for a heavy
 **Cost.** When a tenant is short of memory, some of its findings become sequels.
 
 A fourth guessed that the last 3 MB were the readings that a verifier keeps to explain verdicts. Limiting those to 1 MiB changed nothing, so it was undone. They may take 16 MiB, and do not count either.
+
+**Traced,** by a fifth developer (a model), with Valgrind's massif on that test. Of the 13 MB that its verifier held there, 3.1 were the names that `Given` remembers for findings, 2.4 the core's lists of lost packets, and 2.2 the rebuilder's tables of repeats.
+`forget_told` frees none of those, and a light chain then counts as holding nothing. Nothing was changed.

@@ -1,15 +1,12 @@
-"""N5250 and H901. One link is flooded with junk for 12 s, while the other link and the function each drop 100 packets.
+"""N5250 and N6001. One link is flooded with junk for 12 s, while the other link and the function each drop 100 packets.
 
 Promise 4: "flooding a tap ... hides nothing".
 
 The junk is merged frames of 60 different packets, from two senders, as fast as they can go or at `--rate N`. It enters
 the last link. With --first it enters the first, and so passes every tap but the tagger: the drops are then excused
 only if one of those taps says that it lost packets. With --control there is no junk.
+It fills three cores for up to a minute, so CI does not run it.
 """
-
-# Fixed: N5250
-# Shows: by timing
-# Needs: cores
 
 import array
 import socket
