@@ -82,17 +82,18 @@ void CoarseVerifier::enter(const Source& source, const Stretch& stretch) {
 // With `only`, the stretch's packets that have those marks.
 void CoarseVerifier::enter_link(Hop& hop, const Source& source, const Stretch& stretch,
                                 std::optional<Marks> only) {
-  std::array<Tallied, 2> chosen;
-  const auto choose = [&](const Tallied& all, Tallied& some) -> const Tallied& {
+  const auto choose = [&](const Tallied& all) {
+    Tallied some;
     for (std::span names(all.names); const tap::Tally::Alike& alike : all.envelopes) {
-      if (!only) return all;
-      if (steering_->marks_in(alike.envelope) == *only) some.add(names.first(alike.packets), alike);
+      if (steering_->marks_in(alike.envelope) == only) some.add(names.first(alike.packets), alike);
       names = names.subspan(alike.packets);
     }
     return some;
   };
-  const Tallied& own = choose(stretch.own.packets, chosen[0]);
-  const Tallied& former = choose(stretch.former.packets, chosen[1]);
+  std::array<Tallied, 2> chosen;
+  if (only) chosen = {choose(stretch.own.packets), choose(stretch.former.packets)};
+  const Tallied& own = only ? chosen[0] : stretch.own.packets;
+  const Tallied& former = only ? chosen[1] : stretch.former.packets;
   if (stretch.own.key == hop.key) return enter(hop, source, stretch.time, hop.key, own, former);
   if (stretch.former.key == hop.key) return enter(hop, source, stretch.time, hop.key, former, {});
   excuse_entries(hop, stretch.time, own.names.size());
