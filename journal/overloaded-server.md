@@ -94,10 +94,12 @@ But the packets from before it came faster than they are read, so their lag goes
 
 | | Coverage | Neighbours | Recovery |
 |---|---|---|---|
-| Before | 14% | 100% | 2.8 s |
+| Before | 14%, and 29% | 100%, and 99.9% | 2.8 s, and 5.0 |
 | The verifier counts a chain while a tap sheds it, alone | 15% | 99.95% | 7.7 s |
 | That, and the wait | 23% | 78% | 7.9 s |
-| **The wait alone** | 36%, and 10% | 100%, and 99.5% | 4.9 s, and 10.4 |
+| **The wait alone** | 36, 10 and 25% | 100, 99.5 and 99.5% | 4.9, 10.4 and 2.8 s |
+
+**These runs show no gain in coverage,** since they spread more than they differ, and they were not made in turns. The wait stays because none of its runs had the early second cut, and a model shows that cut without it.
 
 Counting a shed chain was committed and reverted ("Count a chain while a tap sheds it"). We guessed that it would free the verifier of the dear packets around a cut, but each spell ends in a seam that is as dear, and the chain stays behind for seconds.
 
