@@ -57,10 +57,8 @@ struct Step {
 };
 
 // One chain's numbered list of verdicts: closed windows of pages, then the open window's pages, then the
-// tail. Changes to the head reach the store with save(), but for those of append().
-//
-// A head is some ten times the size of a slow chain's append. So most appends write only a step row, from
-// which the next start can bring the stored head up to date.
+// tail. Changes to the head reach the store with save(). A head is some ten times the size of a slow chain's
+// append, so append() does not call that.
 class ChainList {
  public:
   // An empty head begins an empty list.
@@ -77,7 +75,10 @@ class ChainList {
 
   void append(const Step& step, Transaction& transaction);
 
-  // Takes in the chain's step rows, in any order. Returns false if one is malformed.
+  bool has_unsaved_appends() const { return head_.appends() != saved_appends_; }
+
+  // Earlier releases wrote a step row for each append that the stored head lacked. This takes them in, in any
+  // order. Returns false if one is malformed.
   bool catch_up(std::span<const std::string> rows);
 
   bool has_open_verdicts() const { return next_sequence() > window_.first; }
@@ -93,9 +94,7 @@ class ChainList {
 
  private:
   Nanos fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& changes, Transaction* transaction);
-  void enter_hour(Nanos date, raft::Batch& changes);
-  void count_time_of(const Verdict& verdict, Nanos clock, raft::Batch& changes,
-                     const Transaction* transaction);
+  void count_time_of(const Verdict& verdict, Nanos clock, Transaction& transaction);
   void seal_tail(raft::Batch& changes);
   void put_zones(raft::Batch& changes);
 
@@ -107,8 +106,8 @@ class ChainList {
   PageWriter tail_;
   std::string new_zones_;  // Of the pages that this command has sealed.
   FlowIndexer indexer_;
-  bool must_save_ = false;  // The head has changed as no step could repeat.
-  uint64_t saved_appends_;  // Those that the stored head includes.
+  uint64_t saved_appends_;  // Those that the store includes.
+  bool has_step_rows_ = false;
 };
 
 }  // namespace cw::ledger

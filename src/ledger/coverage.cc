@@ -85,7 +85,7 @@ bool tells_of_blind_tagger(const Verdict& verdict) {
          (verdict.where == "tagger" || verdict.where.starts_with("tagger["));
 }
 
-bool redate_outage(Verdict& record, Nanos behind_for, Nanos at_most) {
+void redate_outage(Verdict& record, Nanos behind_for, Nanos at_most) {
   const Nanos first = std::max<Nanos>(bounded(record.first_time), 0);
   const Nanos last = std::max<Nanos>(bounded(record.last_time), 0);
   const Nanos longest = bounded(at_most) + kOpenAtMost;
@@ -93,11 +93,9 @@ bool redate_outage(Verdict& record, Nanos behind_for, Nanos at_most) {
     // After a step back, only the earlier end is on the present clock.
     record.first_time = record.dates_unknown ? first : last - longest;
     record.last_time = record.first_time + longest;
-    return true;
+  } else if (record.dates_unknown && last - first < behind_for) {
+    record.first_time = std::max<Nanos>(last - behind_for, 1);
   }
-  if (!record.dates_unknown || last - first >= behind_for) return false;
-  record.first_time = std::max<Nanos>(last - behind_for, 1);
-  return true;
 }
 
 Nanos count_time(const Verdict& verdict, pb::ChainHead& head) {

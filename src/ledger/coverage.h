@@ -12,9 +12,8 @@ void count_coverage(const Verdict& verdict, pb::Coverage& coverage);
 bool tells_of_blind_tagger(const Verdict& verdict);
 
 // An open-ended record's dates span any step of its tagger's clock, so the ledger's clock bounds its length.
-// Its chain has been behind for `behind_for`, and was both complete and growing `at_most` ago. Returns
-// whether the dates have changed.
-bool redate_outage(Verdict& record, Nanos behind_for, Nanos at_most);
+// Its chain has been behind for `behind_for`, and was both complete and growing `at_most` ago.
+void redate_outage(Verdict& record, Nanos behind_for, Nanos at_most);
 
 // Counts a verdict's time in the head's totals and its open hour, and returns how much it adds to the
 // unwatched time. Time is unwatched where a record says that any tagger may have missed packets, and

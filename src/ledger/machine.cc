@@ -141,6 +141,7 @@ void Machine::reload() {
   calendar_ = Calendar(std::move(calendar));
   withdrawals_.load(rows);
   chains_.clear();
+  appended_to_.clear();
   const RowKey heads(Table::kHead);
   rows.scan(heads, heads.end(), [&](std::string_view key, std::string_view value) {
     const ChainId id = last_number(key);
@@ -290,9 +291,16 @@ Result<std::string> Machine::apply(std::string_view bytes, raft::Batch& changes)
   if (command.restored() != 0) disown_chains(chains_, command.restored(), transaction);
   if (command.has_tick()) result.set_more_to_expire(tick(command.tick(), transaction));
   meta_.set_commands(meta_.commands() + 1);
-  changes.put(RowKey(Table::kMeta), meta_.SerializeAsString());
   result.set_commands(meta_.commands());
   return result.SerializeAsString();
+}
+
+void Machine::add_rows_left_out(raft::Batch& changes) {
+  for (const ChainId id : std::exchange(appended_to_, {})) {
+    const auto chain = chains_.find(id);
+    if (chain != chains_.end() && chain->second.has_unsaved_appends()) chain->second.save(changes);
+  }
+  if (meta_.commands() > 0) changes.put(RowKey(Table::kMeta), meta_.SerializeAsString());
 }
 
 bool Machine::tick(const pb::LedgerCommand::Tick& tick, Transaction& transaction) {
@@ -360,6 +368,7 @@ Status Machine::append(const Write& write, Age age, Transaction& transaction) {
   }
   if (!well_formed(batch.page())) return malformed_batch(chain.id());
 
+  if (!chain.has_unsaved_appends()) appended_to_.push_back(chain.id());
   const std::string checkpoint = batch.checkpoint().empty() ? "" : transaction.checkpoint(chain.id());
   if (batch.relative()) return take_append(chain, write.serial(), age, batch, checkpoint, transaction);
   return take_append(chain, write.serial(), age, made_relative(batch, chain.head(), checkpoint), checkpoint,

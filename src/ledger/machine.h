@@ -26,6 +26,10 @@ class Machine final : public raft::StateMachine {
 
   Result<std::string> apply(std::string_view command, raft::Batch& changes) override;
   Status failure() const override;
+  bool defers_writes() const override { return true; }
+  // Those are the header, and the heads that appends have changed.
+  size_t rows_left_out() const override { return appended_to_.size(); }
+  void add_rows_left_out(raft::Batch& changes) override;
   bool read_on_followers() const override { return false; }
   void reload() override;
   void set_leading(bool leading) override;
@@ -86,6 +90,7 @@ class Machine final : public raft::StateMachine {
   Calendar calendar_;
   Withdrawals withdrawals_;
   Chains chains_;
+  std::vector<ChainId> appended_to_;  // All that have unsaved appends, and perhaps others.
   Leadership leadership_;
   mutable ConnectionCache connections_;
   mutable PollSessions polls_;

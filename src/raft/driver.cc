@@ -101,7 +101,7 @@ void Driver::tick(int count) {
     if (!health_ && ticks_ % kFullDiskRetryTicks == 0) retry_full_disk();
     if (!health_ || !check(store_.failure())) continue;
     for (const auto& [id, group] : groups_) {
-      group->replica().tick(ticks_ % kHeartbeatTicks == 0);
+      group->tick(ticks_);
       wake(id);
     }
   }

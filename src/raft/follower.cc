@@ -11,7 +11,7 @@ void Follower::on_append(pb::Append& append) {
   Index index = append.previous_index();
   for (pb::Entry& entry : *append.mutable_entries()) {
     if (forsake_if_contradicted(++index, entry.term())) return reject(append);
-    if (!agrees_at(index, entry.term())) core_.log.put(index, std::move(entry));
+    if (!agrees_at(index, entry.term())) core_.log.add(index, std::move(entry));
   }
   agreed_ = std::max(agreed_, index);
   core_.commit = std::max(core_.commit, std::min(append.commit(), agreed_));

@@ -4,7 +4,8 @@ namespace cw::raft {
 namespace {
 
 constexpr size_t kMaxWaitingReads = 100'000;
-constexpr size_t kBytesPerRow = 256;  // Written bytes that count as one more row.
+constexpr size_t kBytesPerRow = 256;        // Written bytes that count as one more row.
+constexpr size_t kCommandBytesPerRow = 64;  // For the work that writes no row.
 
 }  // namespace
 
@@ -53,7 +54,8 @@ Status Group::apply() {
   const bool progress = core.commit > core.state.applied();
   Answers answers;
   Status status = apply_entries(answers);
-  if (status) core.log.release(core.state.applied(), core.trim);
+  if (status && must_save()) status = save();
+  if (status) core.log.release(core.state.applied(), std::min(core.trim, core.state.saved()));
   if (status && progress) machine_->applied();
   for (auto& [done, result] : answers) done(std::move(result));
   if (!status || closed_) return status;
@@ -67,6 +69,31 @@ Status Group::apply() {
   return {};
 }
 
+// The groups of a process take turns to save, so that none of its turns is long.
+void Group::tick(uint64_t ticks) {
+  constexpr uint64_t kStride = 77;
+  replica_.tick(ticks % kHeartbeatTicks == 0);
+  idle_ticks_ = std::min(idle_ticks_ + 1, kIdleSaveTicks);
+  save_due_ |= (ticks + kStride * replica_.core().group) % kSaveTicks == 0;
+}
+
+bool Group::must_save() const {
+  const Core& core = replica_.core();
+  return save_due_ || idle_ticks_ == kIdleSaveTicks ||
+         core.state.unsaved_rows() + machine_->rows_left_out() >= core.limits.unsaved_rows ||
+         core.log.bytes_between(core.state.saved(), core.state.applied()) >= core.limits.unsaved_bytes;
+}
+
+// After a snapshot nothing is unsaved, so a machine that has yet to reload is not asked.
+Status Group::save() {
+  SavedState& state = replica_.core().state;
+  save_due_ = false;
+  if (state.saved() == state.applied()) return {};
+  Batch changes = state.new_changes();
+  machine_->add_rows_left_out(changes);
+  return state.save(state.applied(), std::move(changes));
+}
+
 void Group::close() {
   closed_ = true;
   stop_leading();
@@ -75,15 +102,21 @@ void Group::close() {
 // A replica that is far behind goes on without a break, and so holds back its leader's entries.
 Status Group::apply_entries(Answers& answers) {
   Core& core = replica_.core();
+  core.log.write_out();
   size_t rows = 0;
   Status saved = machine_->failure();
   const auto apply = [&](Index index, const pb::Entry& entry) {
     Batch changes = core.state.new_changes();
     Result<std::string> result;
     if (entry.has_command()) result = machine_->apply(entry.command(), changes);
+    rows += entry.command().size() / kCommandBytesPerRow;
     for (const Batch::Change& change : changes.changes()) rows += 1 + change.value.size() / kBytesPerRow;
     saved = machine_->failure();
-    if (saved) saved = core.state.save(index, std::move(changes));
+    if (!saved) return;
+    saved = machine_->defers_writes() ? core.state.defer(index, std::move(changes))
+                                      : core.state.save(index, std::move(changes));
+    idle_ticks_ = 0;
+    save_due_ |= !entry.has_command();  // A snapshot should have the latest members and term.
     if (saved && !proposals_.empty() && proposals_.front().index == index) {
       answers.emplace_back(std::move(proposals_.front().done), std::move(result));
       proposals_.pop_front();

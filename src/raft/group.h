@@ -34,6 +34,10 @@ class Group {
     return !closed_ && replica_.core().state.applied() < replica_.core().commit;
   }
 
+  void tick(uint64_t ticks);  // The count is its process's.
+  // Brings the store's copy of the state up to what is applied.
+  Status save();
+
   // Fails all who wait. Nothing more is applied or answered.
   void close();
 
@@ -50,6 +54,7 @@ class Group {
   using Answers = std::vector<std::pair<Runtime::Reply, Result<std::string>>>;
 
   Status apply_entries(Answers& answers);
+  bool must_save() const;
   void finish_reads();
   void stop_leading();
 
@@ -60,6 +65,8 @@ class Group {
   Term leading_term_ = 0;  // 0 while the machine has not been told that it leads.
   uint64_t installs_seen_ = 0;
   bool closed_ = false;
+  bool save_due_ = false;
+  int idle_ticks_ = 0;
   std::deque<Proposal> proposals_;
   std::deque<Read> reads_;
 };

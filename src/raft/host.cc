@@ -109,6 +109,8 @@ void Host::copy(GroupId group, const pb::ChunkRequest& request,
   read(group, [=, this](const Status& current) {
     const auto led = current ? led_group(group) : current.error();
     if (!led) return answer(led.error());
+    if (Status saved = request.number() == 0 ? (*led)->save() : Status(); !saved)
+      return answer(saved.error());
     Runtime& runtime = driver_->runtime();
     runtime.after(Copies::kPatience + kSecond, [this, group, &runtime] {
       if (Group* found = driver_->find(group)) found->copies().drop_idle(runtime.now());

@@ -103,7 +103,8 @@ std::vector<MemberStatus> Leader::member_status() const {
 Index Leader::append(pb::Entry entry) {
   const bool changes_members = entry.has_members();
   entry.set_term(core_.log.term());
-  core_.log.put(core_.log.last() + 1, std::move(entry));
+  entry.set_committed(core_.commit);
+  core_.log.add(core_.log.last() + 1, std::move(entry));
   if (changes_members) match_peers_to_members();
   return core_.log.last();
 }

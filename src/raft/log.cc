@@ -31,7 +31,7 @@ Status Log::erase() {
   farewell.set_last_index(furthest_end().second);
   Batch batch = layout::erase_group(group_);
   batch.put(layout::farewell_key(group_), farewell.SerializeAsString());
-  return store_.write(batch);
+  return write(std::move(batch));
 }
 
 Status Log::load_record(const std::string& key, google::protobuf::MessageLite& record) const {
@@ -46,8 +46,10 @@ Status Log::load_entries() {
   const PrefixView entries(store_, layout::entry_prefix(group_));
   Status scanned = entries.scan(layout::number(base() + 1), "", [&](auto index, auto bytes) {
     whole = read_ordered(index) == last() + 1 && entry.ParseFromArray(bytes.data(), bytes.size());
-    if (whole) remember(entry, bytes.size());
-    return whole;
+    if (!whole) return false;
+    committed_at_load_ = std::max(committed_at_load_, std::min(entry.committed(), last()));
+    remember(entry, bytes.size());
+    return true;
   });
   return whole ? scanned : damaged(last() + 1);
 }
@@ -56,7 +58,7 @@ void Log::set_term(Term term) {
   term_ = term;
   Batch batch;
   batch.put(layout::term_key(group_), layout::number(term));
-  (void)store_.write(batch);
+  (void)write(std::move(batch));
 }
 
 Term Log::term_at(Index index) const {
@@ -90,18 +92,25 @@ const pb::Members& Log::members_at(Index index) const {
   return later == members_.begin() ? base_.members() : std::prev(later)->second;
 }
 
-void Log::put(Index index, pb::Entry entry) {
+void Log::add(Index index, pb::Entry entry) {
   assert(index > base() && index <= last() + 1);
-  Batch batch;
   if (index <= last()) {
-    batch.erase_range(layout::entry_key(group_, index), layout::entry_key(group_, last() + 1));
+    unwritten_.erase_range(layout::entry_key(group_, index), layout::entry_key(group_, last() + 1));
     forget_after(index - 1);
   }
   std::string bytes = entry.SerializeAsString();
   remember(entry, bytes.size());
   cache_.push_back(std::move(entry));
-  batch.put(layout::entry_key(group_, index), std::move(bytes));
-  (void)store_.write(batch);
+  unwritten_.put(layout::entry_key(group_, index), std::move(bytes));
+}
+
+void Log::write_out() {
+  if (!unwritten_.changes().empty()) (void)write(Batch());
+}
+
+Status Log::write(Batch changes) {
+  unwritten_.append(std::move(changes));
+  return store_.write(std::exchange(unwritten_, Batch()));
 }
 
 void Log::remember(const pb::Entry& entry, size_t size) {
@@ -153,7 +162,7 @@ void Log::trim_through(Index index) {
   Batch batch;
   batch.erase_range(layout::entry_key(group_, base() + 1), layout::entry_key(group_, index + 1));
   batch.put(layout::base_key(group_), position.SerializeAsString());
-  (void)store_.write(batch);
+  (void)write(std::move(batch));
 
   bytes_through_base_ = bytes_through(index);
   slots_.erase(slots_.begin(), slots_.begin() + static_cast<ptrdiff_t>(index - base()));
@@ -164,7 +173,7 @@ void Log::trim_through(Index index) {
 void Log::reset(const pb::Position& base, Batch also) {
   also.erase_range(layout::entry_key(group_, base_.index() + 1), layout::entry_key(group_, last() + 1));
   also.put(layout::base_key(group_), base.SerializeAsString());
-  (void)store_.write(also);
+  (void)write(std::move(also));
 
   base_ = base;
   slots_.clear();

@@ -34,6 +34,7 @@ class Log {
   Index last() const { return base() + slots_.size(); }
   End end() const { return {term_at(last()), last()}; }
   End furthest_end() const { return std::max(end(), erased_end_); }
+  Index committed_at_load() const { return committed_at_load_; }  // By what its entries said.
   // These take an index from base() to last().
   Term term_at(Index index) const;
   pb::Position position_at(Index index) const;
@@ -47,7 +48,13 @@ class Log {
   Index members_index() const { return members_.empty() ? base() : members_.rbegin()->first; }
 
   // Puts `entry` at `index`, in place of that entry and all later ones.
-  void put(Index index, pb::Entry entry);
+  void put(Index index, pb::Entry entry) {
+    add(index, std::move(entry));
+    write_out();
+  }
+  // Many entries can share one write. It must be made before any of them is applied.
+  void add(Index index, pb::Entry entry);
+  void write_out();
   // The last index of a run from `first` that fits in `bytes`, or `first` if even that one does not.
   Index end_of_run(Index first, size_t bytes) const;
   Status read(Index first, Index through, const Visitor& visit) const;
@@ -59,7 +66,10 @@ class Log {
 
   // A sync of the store covers what was written before sync_started.
   bool needs_sync() const { return durable_.term != term_ || durable_.index != last(); }
-  void sync_started() { syncing_ = {term_, last()}; }
+  void sync_started() {
+    write_out();
+    syncing_ = {term_, last()};
+  }
   void sync_finished() {
     durable_ = syncing_;
     unsynced_ticks_ = 0;
@@ -81,6 +91,7 @@ class Log {
 
   Status load_record(const std::string& key, google::protobuf::MessageLite& record) const;
   Status load_entries();
+  Status write(Batch changes);  // After those that wait.
   void remember(const pb::Entry& entry, size_t size);
   void forget_after(Index index);
   void trim_through(Index index);
@@ -94,6 +105,8 @@ class Log {
 
   Term term_ = 0;
   End erased_end_;
+  Index committed_at_load_ = 0;
+  Batch unwritten_;
   pb::Position base_;
   uint64_t bytes_through_base_ = 0;
   std::deque<Slot> slots_;

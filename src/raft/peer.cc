@@ -37,7 +37,7 @@ void Peer::on_ack(const pb::Ack& ack) {
   if (ack.rejected()) {
     if (ack.probe() != probe_ || snapshot_) return;
     if (ack.index() >= core_.log.base()) return probe_at(std::min(ack.index(), core_.log.last()));
-    probe_at(core_.state.applied());
+    probe_at(core_.state.saved());
     snapshot_ =
         std::make_unique<SnapshotSender>(++serial_, core_.state, core_.log, core_.limits.message_bytes);
     given_up_ = false;

@@ -14,6 +14,7 @@ Status Replica::load() {
   if (core_.commit < core_.log.base() || core_.commit > core_.log.last()) {
     return core_.state.view().condemn(fmt::format("the state of group {} does not fit its log", core_.group));
   }
+  core_.commit = std::max(core_.commit, core_.log.committed_at_load());
   return {};
 }
 
@@ -86,6 +87,7 @@ void Replica::flush() {
   }
   if (follower_) follower_->flush();
   if (leader_) leader_->flush();
+  core_.log.write_out();
   if (leader_ && leader_->must_resign()) {
     successor_ = leader_->successor();
     leader_.reset();

@@ -1,11 +1,13 @@
 #include "raft/saved_state.h"
 
+#include <cassert>
+
 #include "raft/layout.h"
 
 namespace cw::raft {
 
 SavedState::SavedState(Store& store, GroupId group)
-    : store_(store), group_(group), view_(store, layout::state_prefix(group, false)) {}
+    : store_(store), group_(group), unsaved_(store), view_(unsaved_, layout::state_prefix(group, false)) {}
 
 Status SavedState::load() {
   const auto record = store_.get(layout::applied_key(group_));
@@ -14,7 +16,7 @@ Status SavedState::load() {
     const std::string_view bytes = **record;
     if (bytes.size() != sizeof(Index) + 1)
       return store_.condemn(fmt::format("the state of group {} is damaged", group_));
-    applied_ = read_ordered(bytes.substr(0, sizeof(Index)));
+    applied_ = saved_ = read_ordered(bytes.substr(0, sizeof(Index)));
     slot_ = bytes.back() != 0;
     view_.set_prefix(layout::state_prefix(group_, slot_));
   }
@@ -22,10 +24,18 @@ Status SavedState::load() {
   return {};
 }
 
-Status SavedState::save(Index index, Batch changes) {
+Status SavedState::defer(Index index, Batch changes) {
   applied_ = index;
-  changes.append(applied_record());
-  return store_.write(changes);
+  unsaved_.add(std::move(changes));
+  return store_.failure();
+}
+
+Status SavedState::save(Index index, Batch changes) {
+  applied_ = saved_ = index;
+  Batch all = unsaved_.take();
+  all.append(std::move(changes));
+  all.append(applied_record());
+  return store_.write(all);
 }
 
 void SavedState::clear_spare() { (void)store_.write(erase_spare()); }
@@ -40,11 +50,13 @@ void SavedState::install_spare(const pb::Position& position, Log& log) {
   slot_ = !slot_;
   view_.set_prefix(layout::state_prefix(group_, slot_));
   ++installs_;
+  unsaved_.take();
   restart_at(position, erase_spare(), log);
 }
 
 void SavedState::restart_at(const pb::Position& position, Batch changes, Log& log) {
-  applied_ = position.index();
+  assert(unsaved_.rows() == 0);
+  applied_ = saved_ = position.index();
   Batch batch = applied_record();
   batch.append(std::move(changes));
   log.reset(position, std::move(batch));

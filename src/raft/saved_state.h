@@ -1,6 +1,7 @@
 #pragma once
 
 #include "raft/log.h"
+#include "raft/overlay.h"
 
 namespace cw::raft {
 
@@ -15,12 +16,17 @@ class SavedState {
   Status load();
 
   Index applied() const { return applied_; }
-  const View& view() const { return view_; }
+  const View& view() const { return view_; }  // As of applied().
+  // How far the store itself has the state, and so a snapshot of it. The log must keep what follows.
+  Index saved() const { return saved_; }
+  size_t unsaved_rows() const { return unsaved_.rows(); }
   // For reading the keys in a snapshot of the store.
   const std::string& prefix() const { return view_.prefix(); }
   std::unique_ptr<View> snapshot_store() const { return store_.snapshot(); }
 
   Batch new_changes() const { return Batch(prefix()); }
+  // Both take the changes of the entries up to `index`. Deferred ones reach the store with the next save.
+  Status defer(Index index, Batch changes);
   Status save(Index index, Batch changes);
 
   void clear_spare();
@@ -38,7 +44,9 @@ class SavedState {
   Store& store_;
   GroupId group_;
   Index applied_ = 0;
+  Index saved_ = 0;
   bool slot_ = false;
+  Overlay unsaved_;
   PrefixView view_;
   uint64_t installs_ = 0;
 };

@@ -17,7 +17,7 @@ std::string row_sum(std::string_view value) { return Key().derive(value).to_byte
 SnapshotSender::SnapshotSender(uint64_t transfer, const SavedState& state, const Log& log, size_t chunk_bytes,
                                std::vector<pb::Range> held)
     : transfer_(transfer),
-      position_(log.position_at(state.applied())),
+      position_(log.position_at(state.saved())),
       chunk_bytes_(chunk_bytes),
       store_(state.snapshot_store()),
       state_(*store_, state.prefix()),

@@ -29,6 +29,14 @@ class StateMachine {
   // saved, and the host stops.
   virtual Status failure() const { return {}; }
 
+  // The log holds all that is needed to apply a command again. So a machine may have its changes kept in
+  // memory for some seconds, and saved together, which writes a row once however often it has changed. Such a
+  // machine erases no range. It may also leave rows that it does not read out of `changes`, until it is asked
+  // for them.
+  virtual bool defers_writes() const { return false; }
+  virtual size_t rows_left_out() const { return 0; }
+  virtual void add_rows_left_out(Batch& /*changes*/) {}
+
   // Whether anyone reads it on followers. If not, they hear of a commit only with the next entry or
   // heartbeat.
   virtual bool read_on_followers() const { return true; }

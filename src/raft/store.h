@@ -58,6 +58,7 @@ class Batch {
   void append(Batch other);
 
   const std::vector<Change>& changes() const { return changes_; }
+  std::vector<Change> take() && { return std::move(changes_); }
 
  private:
   std::string prefix_;

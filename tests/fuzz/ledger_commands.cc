@@ -38,6 +38,7 @@ bool apply(std::string_view bytes, Machine& machine, raft::Store& store) {
       std::ranges::all_of(command->writes(), [&](const auto& write) { return !!limits.check(write); });
   raft::Batch changes;
   const Result<std::string> answer = machine.apply(command->SerializeAsString(), changes);
+  machine.add_rows_left_out(changes);
   require(answer && answer->size() < kMostAnswerBytes && store.write(changes), "a command is answered");
   const pb::LedgerResult result = *parse_message<pb::LedgerResult>(*answer);
   return let_in &&

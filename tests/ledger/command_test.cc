@@ -60,15 +60,16 @@ TEST(Command, WithAPatchThatDoesNotFitChangesNothing) {
   EXPECT_EQ(ledger.machine().chain(kChain).head().mark(), "");
 }
 
-TEST(Steps, BringTheStoredHeadUpToDateAndSpareMostOfItsWrites) {
+TEST(Steps, OfAnEarlierReleaseBringTheStoredHeadUpToDate) {
   Ledger ledger((Layout()));
-  size_t head_writes = 0;
-  std::optional<std::string> stored;
   for (uint64_t block = 0; block < 180; ++block) {
-    ledger.append({block % 7 < 3 ? unverifiable(kPoolFlow, block) : tampered(kPoolFlow, block)}, kChain + 1);
-    ledger.append({unverifiable(kPoolFlow, block)});
-    const auto head = *ledger.store().get(RowKey(Table::kHead) / kChain);
-    head_writes += std::exchange(stored, head) != head ? 1 : 0;
+    for (const ChainId id : {kChain + 1, kChain}) {
+      const Verdict verdict =
+          id == kChain || block % 7 < 3 ? unverifiable(kPoolFlow, block) : tampered(kPoolFlow, block);
+      const bool seals = ledger.machine().chain(id).tail_zone().size() == Layout().least_page - 1 ||
+                         ledger.machine().chain(id).tail().size() > Layout().least_page_bytes - 100;
+      block % 9 == 0 || seals ? ledger.append({verdict}, id) : ledger.append_as_step(verdict, id);
+    }
 
     const Machine restarted(ledger.store());
     for (const ChainId id : {kChain, kChain + 1}) {
@@ -80,15 +81,30 @@ TEST(Steps, BringTheStoredHeadUpToDateAndSpareMostOfItsWrites) {
       ASSERT_EQ(again.head().DebugString(), steady.head().DebugString());
     }
   }
-  EXPECT_LT(head_writes, 30);
 }
 
-// Restarts fall between claims, expiries and appends whose heads were not written.
-TEST(Steps, ARestartAtAnyPointChangesNoRow) {
+TEST(Heads, AreWrittenOnceForAllAppendsSinceTheLastSave) {
+  Ledger ledger((Layout()));
+  for (const ChainId id : {kChain, kChain + 1}) ledger.append({clean(kPoolFlow, 0)}, id);
+  const auto before = rows_of(ledger.store());
+  ledger.saves_heads = false;
+  for (uint64_t block = 1; block < 20; ++block) ledger.append({clean(kPoolFlow, block)});
+  EXPECT_EQ(rows_of(ledger.store()), before);
+
+  raft::Batch changes;
+  ledger.machine().add_rows_left_out(changes);
+  EXPECT_EQ(changes.changes().size(), 2);  // With the header.
+  ASSERT_TRUE(ledger.store().write(changes));
+  EXPECT_EQ(Machine(ledger.store()).chain(kChain).next_sequence(), 20);
+}
+
+// Restarts fall between claims, expiries and appends. The steady replica writes its heads seldom.
+TEST(Heads, ARestartOrASaveAtAnyPointChangesNoRow) {
   constexpr Layout kLongTail{.least_page = 25, .full_page = 30, .window_appends = 3, .window_verdicts = 200};
   std::mt19937 dice(1);
   Ledger steady(kLongTail);
   Ledger restarting(kLongTail);
+  steady.saves_heads = false;
   std::string mark;
   std::string checkpoint;
   for (uint64_t turn = 0, block = 0; turn < 5000; ++turn) {
@@ -114,6 +130,10 @@ TEST(Steps, ARestartAtAnyPointChangesNoRow) {
     mark = new_mark;
     if (!new_checkpoint.empty()) checkpoint = new_checkpoint;
     if (dice() % 3 == 0) restarting.machine().reload();
+    if (dice() % 8 != 0) continue;
+    raft::Batch heads;
+    steady.machine().add_rows_left_out(heads);
+    ASSERT_TRUE(steady.store().write(heads));
     ASSERT_TRUE(rows_of(steady.store()) == rows_of(restarting.store())) << turn;
   }
   EXPECT_GT(restarting.machine().chain(kChain).head().oldest_sequence(), 4000);

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "ledger/patch.h"
 #include "ledger/reads.h"
 #include "raft/memory_store.h"
 
@@ -102,11 +103,37 @@ class Ledger {
   pb::LedgerResult apply(pb::LedgerCommand command) {
     if (now_) *command.mutable_stamp() = machine_.stamp(command, *now_);
     for (uint32_t& lag : *command.mutable_stamp()->mutable_lags()) lag = 1;
+    return apply_as_it_is(command);
+  }
+
+  pb::LedgerResult apply_as_it_is(const pb::LedgerCommand& command) {
     raft::Batch changes;
     const auto result = machine_.apply(command.SerializeAsString(), changes);
+    if (saves_heads) machine_.add_rows_left_out(changes);
     EXPECT_TRUE(store_.write(changes));
     return *parse_message<pb::LedgerResult>(*result);
   }
+
+  // As an earlier release did, which left the stored head as it was. The chain must have had a verdict.
+  void append_as_step(const Verdict& verdict, ChainId chain = kChain) {
+    const pb::ChainHead& head = machine_.chain(chain).head();
+    const uint64_t incidents = machine_.meta().incidents();
+    PageContext context = unpack_context(head.context());
+    const std::string page = encode_page({&verdict, 1}, context);
+    const bool saved = std::exchange(saves_heads, false);
+    append({verdict}, chain);
+    saves_heads = saved;
+    std::string row;
+    Writer out(row);
+    for (const uint64_t number : {head.appends(), incidents, head.serial()}) out.varint(number);
+    out.text(page);
+    out.text(make_patch("", ""));
+    raft::Batch step;
+    step.put(RowKey(Table::kStep, chain) / (head.appends() % 8), row);
+    EXPECT_TRUE(store_.write(step));
+  }
+
+  bool saves_heads = true;  // With each command. A replica does so only every few seconds.
 
   pb::LedgerCommand claim_command(uint64_t owner, uint64_t assignment, ChainId chain = kChain) {
     pb::LedgerCommand command = write_command(owner);

@@ -222,7 +222,10 @@ TEST_F(Limits, AReadOfLargeVerdictsStopsAtAFewMegabytes) {
 
 TEST_F(Limits, AStoreWithAMissingStepIsCondemned) {
   Ledger ledger((Layout()));
-  for (uint64_t block = 0; block < 3; ++block) ledger.append({clean(kPoolFlow, block)});
+  ledger.append({clean(kPoolFlow, 0)});
+  for (uint64_t block = 1; block < 3; ++block) ledger.append_as_step(clean(kPoolFlow, block));
+  ledger.machine().reload();
+  ASSERT_TRUE(ledger.store().failure());
   raft::Batch hole;
   hole.erase(RowKey(Table::kStep, kChain) / 2);
   ASSERT_TRUE(ledger.store().write(hole));

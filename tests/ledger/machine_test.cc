@@ -221,8 +221,7 @@ TEST_F(MachineTest, N3245_ARestoresGapExpiresAfterAWindowThatAnEarlierReleaseClo
   earlier.mutable_tick()->set_retention(100 * kSecond);
   *earlier.mutable_stamp() = machine().stamp(earlier, 200 * kSecond);
   earlier.mutable_stamp()->clear_rules();
-  raft::Batch changes;
-  ASSERT_TRUE(machine().apply(earlier.SerializeAsString(), changes) && store().write(changes));
+  apply_as_it_is(earlier);
   set_time(210 * kSecond, 210 * kSecond);
   write(claim_command(2, kStamp));
   uint64_t oldest = 0;
@@ -244,8 +243,7 @@ class LongWindows : public testing::Test, public Ledger {
     pb::LedgerCommand earlier = append_command(verdicts);
     *earlier.mutable_stamp() = machine().stamp(earlier, now);
     earlier.mutable_stamp()->clear_rules();
-    raft::Batch changes;
-    ASSERT_TRUE(machine().apply(earlier.SerializeAsString(), changes) && store().write(changes));
+    apply_as_it_is(earlier);
   }
 
   void expire_at(Nanos now, Nanos retention) {

@@ -1,6 +1,7 @@
 #include "tests/raft/list_machine.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace cw::raft::test {
 
@@ -20,12 +21,21 @@ Result<std::string> ListMachine::apply(std::string_view command, Batch& changes)
   }
   std::string key;
   append_ordered(key, length_++);
-  changes.put(key, std::string(command));
+  if (defers_writes() && length_ % 2 == 0) {
+    left_out_[key] = command;
+  } else {
+    changes.put(key, std::string(command));
+  }
   return std::to_string(length_);
+}
+
+void ListMachine::add_rows_left_out(Batch& changes) {
+  for (const auto& [key, command] : std::exchange(left_out_, {})) changes.put(key, command);
 }
 
 void ListMachine::reload() {
   ++record_.reloads;
+  left_out_.clear();
   load();
 }
 
@@ -35,12 +45,13 @@ void ListMachine::set_leading(bool leading) {
 }
 
 std::vector<std::string> ListMachine::commands() const {
-  std::vector<std::string> commands;
-  (void)state_.scan("", "", [&](std::string_view, std::string_view command) {
-    commands.emplace_back(command);
+  std::map<std::string, std::string> rows = left_out_;
+  (void)state_.scan("", "", [&](std::string_view key, std::string_view command) {
+    rows.emplace(key, command);
     return true;
   });
-  return commands;
+  const auto commands = std::views::values(rows);
+  return {commands.begin(), commands.end()};
 }
 
 void ListMachine::load() {

@@ -20,11 +20,15 @@ struct Record {
 };
 
 // A list of commands. It answers each with the list's new length, and checks itself against the record.
+// That of an odd group defers its writes, and leaves out every second row.
 class ListMachine final : public StateMachine {
  public:
   ListMachine(GroupId group, const View& state, Record& record);
 
   Result<std::string> apply(std::string_view command, Batch& changes) override;
+  bool defers_writes() const override { return group_ % 2 == 1; }
+  size_t rows_left_out() const override { return left_out_.size(); }
+  void add_rows_left_out(Batch& changes) override;
   void reload() override;
   void set_leading(bool leading) override;
 
@@ -39,6 +43,7 @@ class ListMachine final : public StateMachine {
   const View& state_;
   Record& record_;
   size_t length_ = 0;
+  std::map<std::string, std::string> left_out_;
   bool leading_ = false;
 };
 

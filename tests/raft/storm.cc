@@ -313,7 +313,8 @@ void Storm::check_saved(GroupId group, std::string_view command) {
     bool saved = commands_at_damage_[i] >= number;  // It may have had a copy.
     const PrefixView log(cluster_.node(i).disk().image(), layout::entry_prefix(group));
     (void)log.scan_back("", "", [&](auto, std::string_view entry) {
-      saved |= entry.ends_with(command);
+      saved |= entry.find(command) != entry.npos &&
+               parse_message<pb::Entry>(std::string(entry))->command() == command;
       return !saved;
     });
     copies += saved;

@@ -4,6 +4,7 @@
 #include "control/machine.h"
 #include "control/protocol.h"
 #include "ledger/machine.h"
+#include "raft/overlay.h"
 #include "raft/snapshot.h"
 
 namespace cw::node {
@@ -136,8 +137,10 @@ std::string ListEnd::describe() const {
   return fmt::format("change {} in the audit trail of {}", number, tenant.empty() ? "the provider" : tenant);
 }
 
-Result<ListEnds> list_ends(raft::GroupId group, const raft::View& saved) {
-  Rows rows(saved);
+Result<ListEnds> list_ends(raft::GroupId group, const raft::View& saved,
+                           std::span<const std::string> commands) {
+  raft::Overlay later(saved);
+  Rows rows(later);
   ListEnds ends;
   if (group == control::kControlGroup) {
     control::ClusterState state;
@@ -149,7 +152,12 @@ Result<ListEnds> list_ends(raft::GroupId group, const raft::View& saved) {
     add_trail("");
     for (const auto& [name, tenant] : state.tenants()) add_trail(name);
   } else {
-    const ledger::Machine machine(saved);
+    ledger::Machine machine(later);
+    for (const std::string& command : commands) {
+      raft::Batch changes;
+      (void)machine.apply(command, changes);
+      later.add(std::move(changes));
+    }
     for (const auto& [id, list] : machine.chains()) {
       const uint64_t last = list.next_sequence() - 1;
       if (list.next_sequence() > list.head().oldest_sequence())

@@ -26,7 +26,9 @@ struct ListEnd {
 };
 using ListEnds = std::vector<ListEnd>;
 
-Result<ListEnds> list_ends(raft::GroupId group, const raft::View& saved);
+// Once the commands are applied. Group 0 saves its state at each command, so it takes none.
+Result<ListEnds> list_ends(raft::GroupId group, const raft::View& saved,
+                           std::span<const std::string> commands);
 
 // Those of `ends` that the rows lack once the commands are applied. An item that has expired is not lacking.
 Result<ListEnds> lacking(raft::GroupId group, const raft::View& saved, std::span<const std::string> commands,

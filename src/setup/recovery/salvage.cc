@@ -83,8 +83,9 @@ Status Salvage::add_store(const std::filesystem::path& folder) {
     Copy copy{.source = &source,
               .rows = &source.states.try_emplace(group, store, state.prefix()).first->second,
               .end = {*incarnation, log.end().first, log.last()}};
-    const auto note = [&](raft::Index, const raft::pb::Entry& entry) {
+    const auto note = [&](raft::Index index, const raft::pb::Entry& entry) {
       if (!entry.command().empty()) copy.commands.push_back(entry.command());
+      if (group != kControlGroup && index <= log.committed_at_load()) copy.committed = copy.commands.size();
     };
     if (state.applied() < log.last()) status = log.read(state.applied() + 1, log.last(), note);
     if (!status) return status;
@@ -164,7 +165,7 @@ Status Salvage::find_list_ends() {
         });
         if (!kept) return kept.error();
       }
-      auto ends = list_ends(group, *copy.rows);
+      auto ends = list_ends(group, *copy.rows, std::span(copy.commands).first(copy.committed));
       if (!ends) return ends.error();
       copy.applied = std::move(*ends);
     }
@@ -189,8 +190,8 @@ Status Salvage::fetch_pages(Source& source) {
   return read ? Status() : read.error();
 }
 
-// Moves the chosen one to the front. What a copy has not applied may never have been confirmed, so that need
-// not be in any other.
+// Moves the chosen one to the front. What a copy does not know to be committed may never have been confirmed,
+// so that need not be in any other.
 Status Salvage::choose_among(raft::GroupId group, std::vector<Copy>& copies,
                              const control::ClusterState& state) {
   ListEnds all;

@@ -58,6 +58,7 @@ class Salvage {
     const raft::View* rows = nullptr;
     std::tuple<uint64_t, raft::Term, raft::Index> end;  // After its incarnation.
     std::vector<std::string> commands;
+    size_t committed = 0;  // So many of the first of them are known to be.
     ListEnds applied;
   };
 
