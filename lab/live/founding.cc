@@ -37,7 +37,7 @@ Result<cli::OperatorClient> open_as_operator(const Plan& plan, size_t step) {
 Status add_remaining_chains(const Plan& plan, Nanos deadline) {
   Result<cli::OperatorClient> client = open_as_operator(plan);
   if (!client) return client.error();
-  // Group 0 reads the points of every chain at a batch's taps (N1910), so a batch keeps to few servers.
+  // A batch that keeps to few servers wakes few taps.
   std::vector<const ChainPlan*> chains;
   for (const ChainPlan& chain : plan.chains | std::views::drop(kFoundingChains)) chains.push_back(&chain);
   std::ranges::stable_sort(chains, {}, [](const ChainPlan* chain) { return chain->servers[0]; });

@@ -9,6 +9,7 @@
 #include "control/editions.h"
 #include "control/heartbeat_relay.h"
 #include "control/kept_bindings.h"
+#include "control/news.h"
 #include "control/path.h"
 #include "control/ports.h"
 #include "control/protocol.h"
@@ -21,7 +22,8 @@ Agent::Agent(Runtime& runtime, pb::NodeSpec self, Ways ways, AgentHooks hooks)
       hooks_(std::move(hooks)),
       life_(is_tap(self_.role()) ? runtime.random() | 1 : 0),
       uplink_(runtime, self_, std::move(ways), directory_,
-              {std::bind_front(&Agent::request, this), std::bind_front(&Agent::on_update, this)}) {
+              {std::bind_front(&Agent::request, this), std::bind_front(&Agent::on_update, this),
+               [this] { return is_tap(self_.role()) && saved_.has_value(); }}) {
   if (self_.role() != pb::NodeSpec::VERIFIER) return;
   runtime_.serve(kProbe, [](const std::string&, const Runtime::Reply& reply) { reply(std::string()); });
 }
@@ -89,6 +91,7 @@ void Agent::add_bindings(pb::SyncRequest& request) {
 
 void Agent::on_update(pb::SyncUpdate update, Nanos asked_at) {
   const bool edition_changed = learn_edition(update);
+  unpack_assignments(update);
   place_change_times(update, asked_at, runtime_.now());
   if (is_tap(self_.role())) changeover_.sift(update, directory_);
   if (update.mark().revision() > mark_.revision()) mark_ = update.mark();

@@ -1,6 +1,7 @@
 #include "control/balancer.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace cw::control {
 namespace {
@@ -11,6 +12,7 @@ constexpr Nanos kReviewPeriod = 500 * kMillisecond;
 constexpr Nanos kBalancePeriod = 2 * kSecond;
 constexpr int kChainsInAPeriod =
     50'000;  // Balancing looks at every chain, so with more it is done less often.
+constexpr size_t kChainsInARound = 4000;
 constexpr Nanos kSettle = 10 * kSecond;  // A verifier must have been up this long to be given more.
 constexpr Nanos kRest = 30 * kSecond;    // A chain that was moved stays put for this long.
 constexpr Nanos kLongestDoubt = 16 * 60 * kSecond;
@@ -35,55 +37,87 @@ bool relieves(const Verifier& owner, const VerifierPool::Bundle& bundle) {
 }  // namespace
 
 Moves Balancer::plan(const ClusterState& state, const Roster& roster, Nanos now) {
-  if (now < next_review_) return {};
-  next_review_ = now + kReviewPeriod;
-  std::erase_if(rescued_at_, [&](const auto& rescued) { return now - rescued.second >= kLongestDoubt; });
-  if (Moves home = send_stranded_home(state, roster, now); !home.empty()) return home;
-  auto upheld = complaints_.review(state, roster, now);
-  // If the next verifier does no better, the taps are at fault after all. So a chain is tried on one other.
-  for (auto& [verifier, chains] : upheld)
-    std::erase_if(chains, [&](ChainId id) { return rescued_at_.contains(id); });
-  std::erase_if(upheld, [](const auto& entry) { return entry.second.empty(); });
-
-  const bool balancing = now >= next_balance_;
-  if (balancing) {
-    const Nanos periods = 1 + std::ssize(state.chains_by_name()) / kChainsInAPeriod;
-    next_balance_ = now + periods * kBalancePeriod;
-    const double allowance = periods * std::max(kLeastBudget, kBudgetShare * state.chains_by_name().size());
-    budget_ = std::min(budget_ + allowance, allowance);
-    std::erase_if(moved_at_, [&](const auto& moved) { return now - moved.second >= kRest; });
-    std::erase_if(doubts_, [&](const auto& doubt) { return now - doubt.second.until >= kLongestDoubt; });
+  if (now >= next_review_) {
+    next_review_ = now + kReviewPeriod;
+    std::erase_if(rescued_at_, [&](const auto& rescued) { return now - rescued.second >= kLongestDoubt; });
+    if (Moves home = send_stranded_home(state, roster, now); !home.empty()) return home;
+    upheld_ = complaints_.review(state, roster, now);
+    // If the next verifier does no better, the taps are at fault after all. So a chain is tried on one other.
+    for (auto& [verifier, chains] : upheld_)
+      std::erase_if(chains, [&](ChainId id) { return rescued_at_.contains(id); });
+    std::erase_if(upheld_, [](const auto& entry) { return entry.second.empty(); });
+    if (now >= next_balance_) begin_pass(state, roster, now);
+    if (budget_ > 0 && !upheld_.empty()) {
+      const auto names = std::views::keys(upheld_);
+      Round round = begin_round(state, roster, now, {names.begin(), names.end()});
+      for (const auto& [verifier, chains] : upheld_) rescue(round, round.pool.find(verifier), chains);
+      if (!round.moves.empty()) {
+        passed_.reset();
+        return std::move(round.moves);
+      }
+    }
   }
-  if (budget_ <= 0 || (!balancing && upheld.empty())) return {};
+  if (budget_ <= 0) passed_.reset();
+  if (!passed_) return {};
 
-  Round round{state, roster, now, VerifierPool(state, roster, now)};
-  bool all_up = true;
-  for (const Verifier& verifier : round.pool.verifiers()) {
-    const auto doubt = doubts_.find(*verifier.name);
-    if (upheld.contains(*verifier.name) || (doubt != doubts_.end() && now < doubt->second.until))
-      round.pool.avoid(verifier);
-    all_up = all_up && (verifier.open || state.draining().contains(*verifier.name));
-  }
-  for (const auto& [verifier, chains] : upheld) rescue(round, round.pool.find(verifier), chains);
-  if (!round.moves.empty() || !balancing) return std::move(round.moves);
-
-  for (const Verifier& owner : round.pool.verifiers()) {
+  const std::vector<std::string> owners = next_owners(state);
+  Round round = begin_round(state, roster, now, owners);
+  for (const std::string& name : owners) {
+    const Verifier& owner = round.pool.find(name);
     if (!owner.open) continue;
     // An heir is not evened out while the loss that it covers lasts, since that would only spread the keys.
     const size_t moves_before = round.moves.size();
-    gather(round, owner, all_up);
+    gather(round, owner, all_up_);
     if (round.moves.size() == moves_before && owner.share() > kFull) shed(round, owner);
   }
   return std::move(round.moves);
 }
 
+void Balancer::begin_pass(const ClusterState& state, const Roster& roster, Nanos now) {
+  const Nanos periods = 1 + std::ssize(state.chains_by_name()) / kChainsInAPeriod;
+  next_balance_ = now + periods * kBalancePeriod;
+  const double allowance = periods * std::max(kLeastBudget, kBudgetShare * state.chains_by_name().size());
+  budget_ = std::min(budget_ + allowance, allowance);
+  std::erase_if(moved_at_, [&](const auto& moved) { return now - moved.second >= kRest; });
+  std::erase_if(doubts_, [&](const auto& doubt) { return now - doubt.second.until >= kLongestDoubt; });
+  all_up_ = std::ranges::all_of(state.verifiers(), [&](const std::string& name) {
+    return roster.steady(name, now) || state.draining().contains(name);
+  });
+  if (!passed_) passed_.emplace();
+}
+
+std::vector<std::string> Balancer::next_owners(const ClusterState& state) {
+  std::vector<std::string> owners;
+  auto next = state.verifiers().upper_bound(*passed_);
+  for (size_t chains = 0; next != state.verifiers().end() && chains < kChainsInARound; ++next) {
+    const size_t own = state.work(*next).chains.size();
+    if (own > 0) owners.push_back(*next);
+    chains += own;
+    passed_ = *next;
+  }
+  if (next == state.verifiers().end()) passed_.reset();
+  return owners;
+}
+
+Balancer::Round Balancer::begin_round(const ClusterState& state, const Roster& roster, Nanos now,
+                                      const std::vector<std::string>& owners) const {
+  std::vector<ChainId> chains;
+  for (const std::string& name : owners)
+    std::ranges::copy(state.work(name).chains, std::back_inserter(chains));
+  Round round{state, roster, now, VerifierPool(state, roster, now, chains)};
+  for (const Verifier& verifier : round.pool.verifiers()) {
+    const auto doubt = doubts_.find(*verifier.name);
+    if (upheld_.contains(*verifier.name) || (doubt != doubts_.end() && now < doubt->second.until))
+      round.pool.avoid(verifier);
+  }
+  return round;
+}
+
 // When cut-off servers return, their heirs have done nothing for their chains, and would have to fetch every
 // backlog across the network. So those chains go home at once, outside the budget.
 Moves Balancer::send_stranded_home(const ClusterState& state, const Roster& roster, Nanos now) {
-  for (const std::string& name : state.verifiers()) {
-    const Roster::Entry* heard = roster.find(name);
-    if (heard == nullptr) continue;
-    for (const ChainId id : heard->unreached) {
+  for (const std::string& name : roster.naming_chains()) {
+    for (const ChainId id : roster.find(name)->unreached) {
       const ClusterState::Work& work = state.work(name);
       if (work.chains.contains(id) && work.host != state.placing(id).host) stranded_at_[id] = now;
     }

@@ -31,6 +31,10 @@ class Balancer {
     Moves moves;
   };
 
+  void begin_pass(const ClusterState& state, const Roster& roster, Nanos now);
+  std::vector<std::string> next_owners(const ClusterState& state);
+  Round begin_round(const ClusterState& state, const Roster& roster, Nanos now,
+                    const std::vector<std::string>& owners) const;
   Moves send_stranded_home(const ClusterState& state, const Roster& roster, Nanos now);
   void rescue(Round& round, const Verifier& owner, const std::vector<ChainId>& chains);
   std::vector<Bundle> movable(const Round& round, const Verifier& owner) const;
@@ -39,6 +43,7 @@ class Balancer {
   bool move(Round& round, const Bundle& bundle, const Verifier& from, const Verifier* to);
 
   Complaints complaints_;
+  std::map<std::string, std::vector<ChainId>> upheld_;  // At the last review.
   std::unordered_map<std::string, Doubt> doubts_;
   std::unordered_map<ChainId, Nanos> rescued_at_;  // Those whose last move was a rescue.
   std::unordered_map<ChainId, Nanos> moved_at_;    // Those still at rest.
@@ -47,6 +52,9 @@ class Balancer {
   double budget_ = 0;  // In chains. A large bundle may overdraw it.
   Nanos next_review_ = 0;
   Nanos next_balance_ = 0;
+  // A pass over the verifiers takes some at each call, so that no call takes long.
+  std::optional<std::string> passed_;  // The last that it has taken, while one is under way.
+  bool all_up_ = false;                // As it began.
 };
 
 }  // namespace cw::control

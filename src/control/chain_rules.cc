@@ -144,12 +144,10 @@ class Watchers {
  public:
   Watchers(const ClusterState& state, std::span<const pb::Chain> changed) {
     std::set<ChainId> others;
-    NodeNames taps;
     for (const pb::Chain& chain : changed) {
       add(chain);
-      for (const Place& place : places_of(chain)) taps.insert(place.tap);
+      for (const Place& place : places_of(chain)) state.watchers().find_rivals(place, others);
     }
-    for (const std::string& tap : taps) others.merge(std::set(state.work(tap).chains));
     for (const pb::Chain& chain : changed) {
       if (const pb::ChainRecord* old = state.chain(chain.tenant(), chain.name()))
         others.erase(old->chain().id());

@@ -60,7 +60,12 @@ Status ClusterState::load(const raft::View& saved) {
   trust_.set_time(settings_.certificate_time());
   tenants_revision_ = revision_;
   for (const auto& [name, node] : nodes_) index(node);
-  for (const pb::ChainRecord& record : chains_) index(record);
+  for (const pb::ChainRecord& record : chains_) {
+    index(record);
+    index_settings(record);
+  }
+  for (const auto& [place, answered] : answered_)
+    answers_by_command_.emplace(answered.id(), &answered.result());
   return {};
 }
 
@@ -205,10 +210,8 @@ ClusterState::Rivals ClusterState::rivals_for(const std::string& server, Place p
 }
 
 const pb::ControlResult* ClusterState::answer_to(uint64_t command) const {
-  for (const auto& [place, answered] : answered_) {
-    if (answered.id() == command) return &answered.result();
-  }
-  return nullptr;
+  const auto* found = find_in(answers_by_command_, command);
+  return found == nullptr ? nullptr : *found;
 }
 
 const ClusterState::Work& ClusterState::work(const std::string& node) const {
@@ -295,6 +298,7 @@ void ClusterState::put(pb::ChainRecord record) {
   record.set_revision(++revision_);
 
   bool concerns_taps = true;
+  bool has_new_settings = true;
   if (chain(id) == nullptr) {
     append_chain(id);
   } else {
@@ -306,11 +310,23 @@ void ClusterState::put(pb::ChainRecord record) {
     if (concerns_taps) note_former_holders(old, record);
     touch(old, concerns_taps);
     unindex(old);
+    has_new_settings = old.retired() != record.retired() ||
+                       old.chain().SerializeAsString() != record.chain().SerializeAsString();
+    if (has_new_settings) unindex_settings(old);
   }
   unsaved_.put(key_of(kChain, id), record.SerializeAsString());
   touch(record, concerns_taps);
   index(record);
+  if (has_new_settings) index_settings(record);
   chains_[index_of(id).value()] = std::move(record);
+}
+
+void ClusterState::put_ports(pb::ChainRecord record) {
+  if (ports_through_ != revision_) ports_since_ = revision_;
+  std::set<std::string> touched = take_touched();
+  put(std::move(record));
+  touched_ = std::move(touched);
+  ports_through_ = revision_;
 }
 
 void ClusterState::note_former_holders(const pb::ChainRecord& old, pb::ChainRecord& record) const {
@@ -336,7 +352,7 @@ void ClusterState::note_departure(const pb::NodeSpec& node) {
 void ClusterState::erase_node(const std::string& name) {
   note_departure(nodes_.at(name).spec());
   unindex(nodes_.at(name));
-  ++revision_;
+  nodes_revision_ = ++revision_;
   unsaved_.erase(key_of(kNode, name));
   work_.erase(name);
   verifiers_.erase(name);
@@ -351,7 +367,9 @@ void ClusterState::remember_answer(uint64_t command, const pb::ControlResult& re
   answered.set_id(command);
   *answered.mutable_result() = result;
   unsaved_.put(key_of(kAnswered, place), answered.SerializeAsString());
+  answers_by_command_.emplace(command, &answered.result());
   if (answered_.size() <= kAnswersKept) return;
+  answers_by_command_.erase(answered_.begin()->second.id());
   unsaved_.erase(key_of(kAnswered, answered_.begin()->first));
   answered_.erase(answered_.begin());
 }
@@ -448,6 +466,7 @@ void ClusterState::index(const pb::NodeRecord& record) {
   // What the node last heard is unknown after a load, or when it was removed and returns with an old cache.
   Work& work = work_[node.name()];
   work.revision = revision_;
+  nodes_revision_ = revision_;
   work.capacity_pps = node.capacity_pps();
   nodes_by_name_[node.name()] = &record;
   work.host = host_ids_.emplace(node.host(), host_ids_.size()).first->second;
@@ -493,6 +512,15 @@ void ClusterState::index(const pb::ChainRecord& record) {
   for (const Place& place : former_places(record)) by_place_.emplace(place, chain.id());
   if (!record.given_up().empty()) releasing_.insert(chain.id());
   if (record.retired()) return;
+  for (const std::string& tap : former_taps(record)) work_[tap].left.insert(chain.id());
+  for (const std::string& tap : record.ports().empty() ? NodeNames() : tap_names(chain))
+    work_[tap].with_ports.insert(chain.id());
+  (record.verifier().empty() ? unplaced_ : work_[record.verifier()].chains).insert(chain.id());
+}
+
+void ClusterState::index_settings(const pb::ChainRecord& record) {
+  const pb::Chain& chain = record.chain();
+  if (record.retired()) return;
   if (!chain.evicted()) {
     by_name_[{chain.tenant(), chain.name()}] = chain.id();
     by_vni_[chain.vni()] = chain.id();
@@ -500,8 +528,7 @@ void ClusterState::index(const pb::ChainRecord& record) {
   }
   if (chain.removed()) closing_.insert(chain.id());
   for (const std::string& tap : tap_names(record.chain())) work_[tap].chains.insert(chain.id());
-  for (const std::string& tap : former_taps(record)) work_[tap].left.insert(chain.id());
-  (record.verifier().empty() ? unplaced_ : work_[record.verifier()].chains).insert(chain.id());
+  watchers_.add(chain);
 }
 
 void ClusterState::unindex(const pb::ChainRecord& record) {
@@ -512,6 +539,15 @@ void ClusterState::unindex(const pb::ChainRecord& record) {
   for (const Place& place : former_places(record)) by_place_.erase({place, chain.id()});
   releasing_.erase(chain.id());
   if (record.retired()) return;
+  for (const std::string& tap : former_taps(record)) work_[tap].left.erase(chain.id());
+  for (const std::string& tap : record.ports().empty() ? NodeNames() : tap_names(chain))
+    work_[tap].with_ports.erase(chain.id());
+  (record.verifier().empty() ? unplaced_ : work_[record.verifier()].chains).erase(chain.id());
+}
+
+void ClusterState::unindex_settings(const pb::ChainRecord& record) {
+  const pb::Chain& chain = record.chain();
+  if (record.retired()) return;
   if (!chain.evicted()) {
     by_name_.erase({chain.tenant(), chain.name()});
     by_vni_.erase(chain.vni());
@@ -519,8 +555,7 @@ void ClusterState::unindex(const pb::ChainRecord& record) {
   }
   closing_.erase(chain.id());
   for (const std::string& tap : tap_names(record.chain())) work_[tap].chains.erase(chain.id());
-  for (const std::string& tap : former_taps(record)) work_[tap].left.erase(chain.id());
-  (record.verifier().empty() ? unplaced_ : work_[record.verifier()].chains).erase(chain.id());
+  watchers_.remove(chain);
 }
 
 // Taps are not woken for what does not concern them. Their pages go by the records' revisions all the same.

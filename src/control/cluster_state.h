@@ -12,6 +12,7 @@
 #include "control/path.h"
 #include "control/places.h"
 #include "control/trust.h"
+#include "control/watch_index.h"
 #include "raft/store.h"
 
 namespace cw::control {
@@ -30,7 +31,8 @@ class ClusterState {
     uint64_t revision = 0;  // No later change concerns the node.
     HostId host = 0;        // These two repeat its spec, for speed.
     uint32_t capacity_pps = 0;
-    std::set<ChainId> left;  // As in former_taps().
+    std::set<ChainId> left;        // As in former_taps().
+    std::set<ChainId> with_ports;  // Those of a tap's chains that have any, on whichever server.
   };
 
   // What placement needs of a chain. It looks over every chain often, and records are slow to walk.
@@ -57,6 +59,7 @@ class ClusterState {
   const Trust& trust() const { return trust_; }
   const std::map<std::string, pb::NodeRecord>& nodes() const { return nodes_; }
   const std::set<std::string>& verifiers() const { return verifiers_; }
+  uint64_t nodes_revision() const { return nodes_revision_; }  // None has come or gone since.
   const std::set<std::string>& ledgers() const { return ledgers_; }
   const std::set<std::string>& draining() const { return draining_; }
   const std::map<std::string, pb::TenantRecord>& tenants() const { return tenants_; }
@@ -110,6 +113,13 @@ class ClusterState {
   using Rivals = std::vector<std::pair<const pb::ChainRecord*, Place>>;
   Rivals rivals_for(const std::string& server, Place place, const std::string& tenant) const;
 
+  const WatchIndex& watchers() const { return watchers_; }  // Of the chains that are not retired.
+
+  // Whether every later revision is a change of ports, which only taps and gateways act on.
+  bool has_only_ports_since(uint64_t revision) const {
+    return ports_through_ == revision_ && revision >= ports_since_;
+  }
+
   const Work& work(const std::string& node) const;
   bool is_edge(HostId host) const;  // It has taps, or a verifier that has outlasted them.
   std::vector<const std::string*> verifiers_on(HostId host) const;
@@ -127,7 +137,8 @@ class ClusterState {
   void put(pb::Group group);
   void put(pb::Expulsion expulsion);
   void put(pb::Invitation invitation);
-  void put(pb::ChainRecord record);  // A new chain must have the next id.
+  void put(pb::ChainRecord record);        // A new chain must have the next id.
+  void put_ports(pb::ChainRecord record);  // Nothing else of it may differ. No node is woken.
   void erase_node(const std::string& name);
   void remember_answer(uint64_t command, const pb::ControlResult& result);
 
@@ -158,14 +169,20 @@ class ClusterState {
   void index(const pb::NodeRecord& record);
   void unindex(const pb::NodeRecord& record);
   void note_departure(const pb::NodeSpec& node);
+  // A chain's record changes far more often than its settings, which take longer to index.
   void index(const pb::ChainRecord& record);
   void unindex(const pb::ChainRecord& record);
+  void index_settings(const pb::ChainRecord& record);
+  void unindex_settings(const pb::ChainRecord& record);
   void note_former_holders(const pb::ChainRecord& old, pb::ChainRecord& record) const;
   void touch_all();
   void touch(const pb::ChainRecord& record, bool taps_too);
 
   uint64_t revision_ = 0;
   uint64_t tenants_revision_ = 0;
+  uint64_t nodes_revision_ = 0;
+  uint64_t ports_since_ = 0;  // The latest run of revisions that changed only ports.
+  uint64_t ports_through_ = 0;
   pb::ClusterSettings settings_;
   Trust trust_;
   std::map<std::string, pb::NodeRecord> nodes_;
@@ -179,6 +196,8 @@ class ClusterState {
   std::unordered_map<std::string, uint64_t> trail_ends_;
   std::map<uint64_t, pb::AnsweredCommand> answered_;  // In the order of the log.
 
+  std::unordered_map<uint64_t, const pb::ControlResult*> answers_by_command_;
+  WatchIndex watchers_;
   std::map<uint64_t, ChainId> by_revision_;
   std::map<std::pair<std::string, std::string>, ChainId> by_name_;
   std::map<uint32_t, ChainId> by_vni_;

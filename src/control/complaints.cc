@@ -32,7 +32,7 @@ std::map<std::string, std::vector<ChainId>> Complaints::review(const ClusterStat
   const Nanos absent_before = now - sync_hold(pb::NodeSpec::WITNESS) - kSecond;
   std::unordered_map<ChainId, Complaint> standing;
   std::vector<const pb::ChainRecord*> proven;
-  for (const std::string& verifier : state.verifiers()) {
+  for (const std::string& verifier : roster.naming_chains()) {
     if (!roster.steady(verifier, now)) continue;
     for (const ChainId id : roster.find(verifier)->unreached) {
       if (!state.work(verifier).chains.contains(id)) continue;

@@ -89,7 +89,7 @@ void Controller::tick() {
 }
 
 Controller::Decisions Controller::decide(const ClusterState& state, Nanos now) {
-  const bool arriving = !state.unplaced().empty() && death_watch_.still_arriving(state, now);
+  const bool arriving = !state.unplaced().empty() && death_watch_.still_arriving(now);
   Moves moves = plan_repairs(state, roster_, death_watch_.find_dead(state, now), arriving, now);
   death_watch_.expect_connections(count_beginners(state, moves), now);
   if (moves.empty()) moves = balancer_.plan(state, roster_, now);

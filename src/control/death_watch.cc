@@ -42,13 +42,25 @@ void DeathWatch::expect_connections(size_t verifiers, Nanos now) {
   connecting_until_ = std::min(std::max(connecting_until_, now) + more, now + kTimeToConnect);
 }
 
-bool DeathWatch::still_arriving(const ClusterState& state, Nanos now) const {
-  if (now < connecting_until_) return true;
-  const auto is_new = [&](const std::string& name) {
-    const Roster::Entry* entry = roster_.find(name);
-    return entry != nullptr && now - entry->first_heard_at < kArrivalWindow;
-  };
-  return static_cast<size_t>(std::ranges::count_if(state.verifiers(), is_new)) > kFewVerifiers;
+bool DeathWatch::still_arriving(Nanos now) const {
+  static_assert(kFewVerifiers < Roster::kArrivalsKept);
+  return now < connecting_until_ || roster_.arrivals_after(now - kArrivalWindow) > kFewVerifiers;
+}
+
+// A silence grows no faster than time passes, so most verifiers need no look.
+std::map<std::string, Nanos> DeathWatch::find_overdue(const ClusterState& state, Nanos now) {
+  if (std::exchange(listed_at_, state.nodes_revision()) != state.nodes_revision()) {
+    due_.clear();
+    for (const std::string& name : state.verifiers()) due_.emplace_back(now, name);
+  }
+  std::map<std::string, Nanos> overdue;
+  for (auto& [due, name] : due_) {
+    if (now < due) continue;
+    const Nanos silence = roster_.silence(name, now);
+    due = now + kProbeAfter - silence;
+    if (silence > kProbeAfter && !state.work(name).chains.empty()) overdue.emplace(name, silence);
+  }
+  return overdue;
 }
 
 Nanos DeathWatch::silence_limit(const ClusterState& state, Nanos now) const {
@@ -66,19 +78,22 @@ Nanos DeathWatch::silence_limit(const ClusterState& state, Nanos now) const {
 }
 
 std::set<std::string> DeathWatch::find_dead(const ClusterState& state, Nanos now) {
-  std::map<std::string, Nanos> overdue;
-  for (const std::string& name : state.verifiers()) {
-    const Nanos silence = roster_.silence(name, now);
-    if (silence > kProbeAfter && !state.work(name).chains.empty()) overdue.emplace(name, silence);
-  }
+  const std::map<std::string, Nanos> overdue = find_overdue(state, now);
   std::erase_if(probes_, [&](const auto& probe) { return !overdue.contains(probe.first); });
   if (overdue.empty()) return {};
 
-  const bool arriving = still_arriving(state, now);
-  const Nanos limit = arriving ? kArrivalLimit : silence_limit(state, now);
+  const bool arriving = still_arriving(now);
+  // That takes a look at every verifier, and matters only if one may be dead.
+  const bool any_may_be_dead = std::ranges::any_of(
+      overdue, [&](const auto& each) { return each.second > kSilenceLimit || probes_[each.first].refused; });
+  const Nanos present_limit = any_may_be_dead && !arriving ? silence_limit(state, now) : kSilenceLimit;
   std::set<std::string> dead;
   for (const auto& [name, silence] : overdue) {
-    const Probe& probe = probes_[name];
+    Probe& probe = probes_[name];
+    // The last of a crowd have had no probe, so when the others are back or emptied they still get their
+    // time.
+    probe.limit = std::max(present_limit, std::min(probe.limit, silence + kLimitIfItAnswers));
+    const Nanos limit = arriving ? kArrivalLimit : probe.limit;
     // One that this leader has never heard may just not have started yet.
     const bool gone = probe.refused && limit == kSilenceLimit && roster_.find(name) != nullptr;
     const bool answers = probe.answered_at >= now - 2 * kProbeTimeout;
@@ -103,14 +118,11 @@ std::set<std::string> DeathWatch::find_dead(const ClusterState& state, Nanos now
 // up.
 void DeathWatch::ask_leaders(const ClusterState& state, Nanos now) {
   next_question_ = now + kAskLeadersEvery;
-  std::vector<bool> has_one_up(state.servers());
-  for (const std::string& name : state.verifiers()) {
-    if (!probes_.contains(name)) has_one_up.at(state.work(name).host) = true;
-  }
+  const auto is_overdue = [this](const std::string* name) { return probes_.contains(*name); };
   std::map<uint32_t, std::multimap<std::string, std::string>> suspects;  // By group and server.
   for (const auto& [name, probe] : probes_) {
     const ClusterState::Work& work = state.work(name);
-    if (!has_one_up.at(work.host))
+    if (std::ranges::all_of(state.verifiers_on(work.host), is_overdue))
       suspects[state.placing(*work.chains.begin()).group].emplace(state.node(name)->spec().host(), name);
   }
   for (auto& [group, verifiers] : suspects) {

@@ -47,9 +47,10 @@ DrainProgress drain_verifier(const ClusterState& state, const Roster& roster, co
                              Nanos now) {
   const ClusterState::Work& work = state.work(name);
   if (!work.chains.empty()) {
-    const VerifierPool pool(state, roster, now);
+    const std::vector<ChainId> chains(work.chains.begin(), work.chains.end());
+    const VerifierPool pool(state, roster, now, chains);
     size_t stranded = 0;
-    for (const VerifierPool::Bundle& bundle : pool.bundles({work.chains.begin(), work.chains.end()})) {
+    for (const VerifierPool::Bundle& bundle : pool.bundles(chains)) {
       if (pool.heir_of(bundle, &pool.find(name), [](const auto&) { return true; }) == nullptr)
         stranded += bundle.chains.size();
     }

@@ -80,7 +80,7 @@ NodeNames former_taps(const pb::ChainRecord& record) {
 // A report counts only if its verifier had the chain's present record.
 void plan_caught_up(const ClusterState& state, const Roster& roster,
                     pb::ControlCommand::Decisions& decisions) {
-  for (const std::string& verifier : state.verifiers()) {
+  for (const std::string& verifier : roster.naming_chains()) {
     const Roster::Entry* entry = roster.find(verifier);
     if (entry == nullptr || entry->revision > state.revision()) continue;
     for (const ChainId id : entry->caught_up) {

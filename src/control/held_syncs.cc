@@ -4,11 +4,17 @@
 #include "control/protocol.h"
 
 namespace cw::control {
+namespace {
+
+bool has_something_to_say(const pb::SyncUpdate& update) { return update.redirected() || !is_empty(update); }
+
+}  // namespace
 
 void HeldSyncs::answer_or_hold(const pb::SyncRequest& request, SyncAnswer answer, Nanos now) {
   const pb::NodeSpec& node = request.node();
   pb::SyncUpdate update = update_for_(node, request.revision());
-  if (request.at_once() || update.redirected() || !is_empty(update)) return answer(std::move(update));
+  if (request.at_once() || (has_something_to_say(update) && !can_wait_(node, request.revision())))
+    return answer(std::move(update));
 
   release(node.name(), true);
   const Nanos deadline = now + sync_hold(node.role()) + extra_hold(node.role(), update.servers());
@@ -43,9 +49,10 @@ void HeldSyncs::answer_a_caller(const pb::SyncUpdate& update) {
 
 void HeldSyncs::release(const std::string& node, bool even_without_news) {
   const auto found = held_.find(node);
-  if (found == held_.end()) return;
+  if (found == held_.end() || (!even_without_news && can_wait_(found->second.node, found->second.revision)))
+    return;
   pb::SyncUpdate update = update_for_(found->second.node, found->second.revision);
-  if (!even_without_news && !update.redirected() && is_empty(update)) return;
+  if (!even_without_news && !has_something_to_say(update)) return;
   take(node)(std::move(update));
 }
 

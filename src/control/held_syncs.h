@@ -14,7 +14,11 @@ class HeldSyncs {
   // What a node that knows `revision` would be told now.
   using UpdateFor = std::function<pb::SyncUpdate(const pb::NodeSpec& node, uint64_t revision)>;
 
-  explicit HeldSyncs(UpdateFor update_for) : update_for_(std::move(update_for)) {}
+  // Whether all its news can wait until its time is up.
+  using CanWait = std::function<bool(const pb::NodeSpec& node, uint64_t revision)>;
+
+  HeldSyncs(UpdateFor update_for, CanWait can_wait)
+      : update_for_(std::move(update_for)), can_wait_(std::move(can_wait)) {}
 
   // If it holds the sync, it first answers the node's earlier one.
   void answer_or_hold(const pb::SyncRequest& request, SyncAnswer answer, Nanos now);
@@ -45,6 +49,7 @@ class HeldSyncs {
   SyncAnswer take(const std::string& node);
 
   const UpdateFor update_for_;
+  const CanWait can_wait_;
   std::unordered_map<std::string, Held> held_;
   std::set<std::pair<Nanos, std::string>> by_deadline_;
   std::set<std::string> watchers_;

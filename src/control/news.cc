@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/wire.h"
 #include "control/ports.h"
 #include "control/protocol.h"
 #include "control/rollback.h"
@@ -16,21 +17,19 @@ constexpr size_t kLeastRecordBytes = 256;  // However short, a record takes more
 using Changes = std::map<uint64_t, ChainId>;
 
 // What a ledger node needs in order to tell who may claim the chain, and whose turns its writes take.
-pb::ChainRecord assignment_of(const pb::ChainRecord& record) {
-  pb::ChainRecord brief;
-  brief.mutable_chain()->set_id(record.chain().id());
-  brief.mutable_chain()->set_tenant(record.chain().tenant());
-  brief.mutable_chain()->set_added_at(record.chain().added_at());
-  brief.set_group(record.group());
-  brief.set_verifier(record.verifier());
-  brief.set_assignment(record.assignment());
-  brief.set_retired(record.retired());
-  brief.set_freed(record.freed());
-  return brief;
+void pack_assignment(const pb::ChainRecord& record, std::string& packed) {
+  Writer out(packed);
+  out.varint(record.chain().id());
+  out.text(record.chain().tenant());
+  out.fixed(record.chain().added_at(), sizeof(Nanos));
+  out.varint(record.group());
+  out.text(record.verifier());
+  out.varint(record.assignment());
+  out.varint(record.retired());
+  out.varint(record.freed());
 }
 
 pb::ChainRecord view_for(const pb::ChainRecord& whole, const pb::NodeSpec& node, ChainId chains_at_restart) {
-  if (node.role() == pb::NodeSpec::LEDGER) return assignment_of(whole);
   pb::ChainRecord record = whole;
   record.clear_former_holders();
   if (node.role() != pb::NodeSpec::VERIFIER) record.clear_earlier();
@@ -55,6 +54,11 @@ void add_page(const ClusterState& state, const Changes& changes, uint64_t since,
     if (bytes >= kPageBytes) {
       update.set_revision(std::prev(next)->first);
       return update.set_more(true);
+    }
+    if (node.role() == pb::NodeSpec::LEDGER) {
+      pack_assignment(*state.chain(next->second), *update.mutable_assignments());
+      bytes += kLeastRecordBytes;
+      continue;
     }
     pb::ChainRecord& record = *update.add_chains() =
         view_for(*state.chain(next->second), node, chains_at_restart);
@@ -184,10 +188,25 @@ pb::SyncUpdate news_for(const ClusterState& state, const pb::NodeSpec& node, uin
   return update;
 }
 
+void unpack_assignments(pb::SyncUpdate& update) {
+  for (Reader in(update.assignments()); !in.done();) {
+    pb::ChainRecord& record = *update.add_chains();
+    record.mutable_chain()->set_id(in.varint());
+    record.mutable_chain()->set_tenant(std::string(in.text()));
+    record.mutable_chain()->set_added_at(static_cast<Nanos>(in.fixed(sizeof(Nanos))));
+    record.set_group(in.varint());
+    record.set_verifier(std::string(in.text()));
+    record.set_assignment(in.varint());
+    record.set_retired(in.varint() != 0);
+    record.set_freed(in.varint() != 0);
+  }
+  update.clear_assignments();
+}
+
 bool is_empty(const pb::SyncUpdate& update) {
-  return update.chains().empty() && !update.has_keep() && update.groups().empty() &&
-         update.tenants().empty() && !update.has_settings() && update.expulsions().empty() &&
-         !update.edition_is_new();
+  return update.chains().empty() && update.assignments().empty() && !update.has_keep() &&
+         update.groups().empty() && update.tenants().empty() && !update.has_settings() &&
+         update.expulsions().empty() && !update.edition_is_new();
 }
 
 }  // namespace cw::control

@@ -108,7 +108,10 @@ bool is_at_row(const Point& point, const pb::Chain& chain, const pb::Port& row, 
 // A name alone may be free for another guest by the time that a row is put. A reserved one never is.
 Status check_not_reserved(const ClusterState& state, const pb::Chain& chain, const pb::Port& port,
                           const std::string& tap) {
-  for (const ChainId id : state.work(tap).chains) {
+  std::set<ChainId> near;
+  for (const Point::Direction direction : {Point::Direction::kRx, Point::Direction::kTx})
+    state.watchers().find_rivals({tap, format_point({port.interface(), direction})}, near);
+  for (const ChainId id : near) {
     const pb::Chain& other = state.chain(id)->chain();
     if (id == chain.id() || other.removed()) continue;
     for (const Point& point : points_at(other, tap)) {
@@ -124,13 +127,13 @@ Status check_not_reserved(const ClusterState& state, const pb::Chain& chain, con
 Status check_takes_no_row(const ClusterState& state, const pb::Chain& chain, const std::string& tap,
                           const Point& point) {
   const pb::NodeRecord* node = state.node(tap);
-  if (node == nullptr) return {};
+  if (node == nullptr || state.work(tap).with_ports.empty()) return {};
   const pb::ChainRecord* old = state.chain(chain.tenant(), chain.name());
   const auto is_same = [&](const Point& had) {
     return had.interface == point.interface && had.direction == point.direction &&
            had.reserved >= point.reserved;
   };
-  for (const ChainId id : state.work(tap).chains) {
+  for (const ChainId id : state.work(tap).with_ports) {
     const pb::ChainRecord& record = *state.chain(id);
     for (const pb::Port& row : record.ports()) {
       if (&record == old || record.chain().removed() || row.server() != node->spec().host() ||
@@ -146,7 +149,7 @@ Status check_takes_no_row(const ClusterState& state, const pb::Chain& chain, con
 
 Status check_no_other_row(const ClusterState& state, const pb::Chain& chain, const pb::Port& port,
                           const std::string& tap) {
-  for (const ChainId id : state.work(tap).chains) {
+  for (const ChainId id : state.work(tap).with_ports) {
     const pb::ChainRecord& record = *state.chain(id);
     for (const pb::Port& other : record.ports()) {
       if (!share_a_guest(port, other) || (id == chain.id() && other.id() == port.id()) ||
@@ -215,7 +218,7 @@ Status change_port(Edit edit, const pb::PortChange& change) {
   const NodeNames taps = taps_for(edit.state, record.chain(), on_server);
   edit.result.mutable_audience()->mutable_taps()->Assign(taps.begin(), taps.end());
   if (!*has_changed) return {};
-  edit.state.put(std::move(record));
+  edit.state.put_ports(std::move(record));
   for (const std::string& tap : taps) edit.state.wake(tap);
   return {};
 }

@@ -23,8 +23,10 @@ struct Ledger {
 using Members = std::vector<Ledger*>;
 
 // How ill a node suits a group: first how it crowds the other members, then its load with the replica.
-auto burden(const Members& members, int weight, const Ledger* leaving, const Ledger& ledger) {
+using Burden = std::pair<std::pair<int, int>, int>;
+Burden burden(const Members& members, int weight, const Ledger* leaving, const Ledger& ledger) {
   std::vector<const pb::NodeSpec*> others;
+  others.reserve(members.size());
   for (const Ledger* member : members) {
     if (member != leaving) others.push_back(member->node);
   }
@@ -85,11 +87,13 @@ class Planner {
   // Null also while the best one is busy: it is worth waiting for.
   Ledger* best_heir(const pb::Group& group, const Members& members, const Ledger* leaving) {
     Ledger* best = nullptr;
+    Burden least;
     for (auto& [name, ledger] : ledgers_) {
-      if (!ledger.open || std::ranges::count(members, &ledger) > 0) continue;
-      if (best == nullptr ||
-          burden(members, weight(group), leaving, ledger) < burden(members, weight(group), leaving, *best))
-        best = &ledger;
+      const Burden uncrowded({}, ledger.load + weight(group));
+      if (!ledger.open || (best != nullptr && uncrowded >= least) || std::ranges::count(members, &ledger) > 0)
+        continue;
+      const Burden own = burden(members, weight(group), leaving, ledger);
+      if (best == nullptr || own < least) std::tie(best, least) = std::pair(&ledger, own);
     }
     return best != nullptr && best->arriving < kMaxArriving ? best : nullptr;
   }

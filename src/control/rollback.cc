@@ -96,7 +96,7 @@ std::optional<pb::ControlCommand::Seen> find_group_ahead(const ClusterState& sta
 void plan_short_lists(const ClusterState& state, const Roster& roster,
                       pb::ControlCommand::Decisions& decisions) {
   if (!state.settings().went_back().empty()) return;
-  for (const std::string& verifier : state.verifiers()) {
+  for (const std::string& verifier : roster.naming_chains()) {
     const Roster::Entry* entry = roster.find(verifier);
     if (entry == nullptr || entry->revision > state.revision()) continue;
     for (const ChainId id : std::set(entry->gone_back.begin(), entry->gone_back.end())) {

@@ -13,6 +13,10 @@ constexpr Nanos kLeastSample = 200 * kMillisecond;
 constexpr Nanos kFullDiskShunned = 60 * kSecond;
 constexpr Nanos kSmoothing = 2 * kSecond;
 
+bool names_chains(const Roster::Entry& entry) {
+  return !entry.unreached.empty() || !entry.gone_back.empty() || !entry.caught_up.empty();
+}
+
 }  // namespace
 
 void Roster::hear(const ClusterState& state, const pb::SyncRequest& request, Nanos now) {
@@ -31,10 +35,12 @@ void Roster::hear(const ClusterState& state, const pb::Heartbeats& batch, Nanos 
 Roster::Entry& Roster::note(const ClusterState& state, const std::string& node, bool first, uint64_t revision,
                             const pb::NodeReport& report, Nanos now) {
   Entry& entry = entries_[node];
-  if (entry.heard_at == kLongAgo) entry.first_heard_at = now;
   if (first || entry.heard_at < now - kSilenceLimit) entry.up_since = now;
   const Nanos extra = extra_hold(pb::NodeSpec::VERIFIER, state.servers());
   if (entry.heard_at == kLongAgo || first) entry.is_verifier = state.verifiers().contains(node);
+  if (entry.heard_at == kLongAgo && entry.is_verifier) arrivals_.push_back(now);
+  if (arrivals_.size() > kArrivalsKept) arrivals_.pop_front();
+  const bool named_chains = names_chains(entry);
   entry.heard_at = now + (entry.is_verifier ? extra : 0);
   entry.saved = report.has_saved() ? std::min(revision, report.saved()) : revision;
   entry.revision = revision;
@@ -52,6 +58,8 @@ Roster::Entry& Roster::note(const ClusterState& state, const std::string& node, 
   entry.unreached.assign(report.unreached().begin(), report.unreached().end());
   entry.gone_back.assign(report.gone_back().begin(), report.gone_back().end());
   entry.caught_up.assign(report.caught_up().begin(), report.caught_up().end());
+  if (named_chains && !names_chains(entry)) naming_chains_.erase(node);
+  if (!named_chains && names_chains(entry)) naming_chains_.insert(node);
   entry.stranded = {report.stranded().begin(), report.stranded().end()};
   entry.unattached = {report.unattached().begin(), report.unattached().end()};
   const size_t reporter = std::hash<std::string>()(node);
@@ -77,6 +85,11 @@ void Roster::count(const pb::NodeReport::ChainLoad& load, size_t reporter, Nanos
 
 void Roster::forget_all_but(const ClusterState& state) {
   std::erase_if(entries_, [&](const auto& entry) { return state.node(entry.first) == nullptr; });
+  std::erase_if(naming_chains_, [&](const std::string& name) { return !entries_.contains(name); });
+}
+
+size_t Roster::arrivals_after(Nanos time) const {
+  return std::ranges::count_if(arrivals_, [&](Nanos arrival) { return arrival > time; });
 }
 
 const Roster::Entry* Roster::find(const std::string& node) const {

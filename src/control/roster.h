@@ -35,7 +35,6 @@ class Roster {
     bool is_verifier = false;
     Nanos heard_at = kLongAgo;  // With its extra_hold(), so it may be yet to come.
     Nanos up_since = 0;
-    Nanos first_heard_at = 0;
     uint64_t revision = 0;  // That its present process follows.
     uint64_t saved = 0;     // It would lack nothing up to this revision after a restart.
     uint32_t max_lag_ms = 0;
@@ -64,6 +63,13 @@ class Roster {
 
   // Says that this replica was not listening until now: it has just become leader, or woken from a pause.
   void begin_listening(Nanos now) { counts_from_ = now + kGrace; }
+
+  // The nodes whose last report has `unreached`, `gone_back` or `caught_up`. Few of a fleet's have.
+  const std::set<std::string>& naming_chains() const { return naming_chains_; }
+
+  // How many verifiers were first heard after that time, counting no further than kArrivalsKept.
+  static constexpr size_t kArrivalsKept = 8;
+  size_t arrivals_after(Nanos time) const;
 
   // Null if the node has not been heard from.
   const Entry* find(const std::string& node) const;
@@ -104,7 +110,9 @@ class Roster {
 
   std::unordered_map<std::string, Entry> entries_;
   std::unordered_map<std::string, Relay> relays_;
-  std::unordered_map<ChainId, Rate> rates_;
+  boost::unordered_flat_map<ChainId, Rate> rates_;
+  std::set<std::string> naming_chains_;
+  std::deque<Nanos> arrivals_;
   Nanos counts_from_ = 0;
 };
 

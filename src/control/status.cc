@@ -18,6 +18,8 @@ namespace cw::control {
 namespace {
 
 constexpr Nanos kPresenceTimeout = 500 * kMillisecond;
+constexpr Nanos kTimeForANode = 10 * kMicrosecond;  // To judge and send its status, on a slow machine.
+constexpr int kNodesInATurn = 2000;
 
 uint32_t in_milliseconds(Nanos duration) { return std::clamp<Nanos>(duration / kMillisecond, 0, UINT32_MAX); }
 
@@ -123,11 +125,11 @@ pb::TapPresence presence(const ClusterState& state, const Roster& roster, const 
 
 // Taps talk to any replica, so the leader asks every replica. One that does not answer adds nothing.
 void gather_taps(Runtime& runtime, const pb::Group& group, const pb::StatusRequest& request,
-                 std::function<void(const TapWords&)> done) {
+                 std::function<void(TapWords)> done) {
   struct Gathering {
     int waiting = 0;
     TapWords taps;
-    std::function<void(const TapWords&)> done;
+    std::function<void(TapWords)> done;
   };
   const auto gathering = std::make_shared<Gathering>(Gathering{group.members_size(), {}, std::move(done)});
   const auto add = [gathering](const Result<pb::TapPresence>& heard) {
@@ -140,18 +142,16 @@ void gather_taps(Runtime& runtime, const pb::Group& group, const pb::StatusReque
       latest = {silence, heard->versions(i), std::ranges::binary_search(heard->unwatched(), heard->nodes(i)),
                 unheld != heard->unheld().end() ? unheld->second : ""};
     }
-    if (--gathering->waiting == 0) gathering->done(gathering->taps);
+    if (--gathering->waiting == 0) gathering->done(std::move(gathering->taps));
   };
   for (const pb::GroupMember& member : group.members()) {
     call<pb::TapPresence>(runtime, member.address(), kPresence, request, kPresenceTimeout, add);
   }
 }
 
-}  // namespace
-
-pb::ClusterStatus make_status(const ClusterState& state, const Roster& roster, const TapWords& taps,
-                              const std::string& node, Nanos now, Nanos wall) {
-  pb::ClusterStatus status;
+// All but the nodes, which it must have.
+void complete_status(const ClusterState& state, const Roster& roster, const std::string& node, Nanos now,
+                     Nanos wall, pb::ClusterStatus& status) {
   status.set_revision(state.revision());
   status.set_retention(state.settings().retention());
   const auto has_its_name = [&](ChainId id) { return !state.chain(id)->chain().evicted(); };
@@ -159,9 +159,6 @@ pb::ClusterStatus make_status(const ClusterState& state, const Roster& roster, c
   status.set_tenants(
       std::ranges::count_if(state.tenants(), [](const auto& t) { return !t.second.removed(); }));
   for (const auto& [id, group] : state.groups()) *status.add_groups() = group_status(group, roster, now);
-  for (const auto& [name, record] : nodes_named(state, node)) {
-    *status.add_nodes() = node_status(state, roster, taps, record, now);
-  }
   // A chain that has only just been added has no verdict that is due.
   size_t unowned = std::ranges::count_if(state.unplaced(), [&](ChainId id) {
     return std::abs(wall - state.chain(id)->chain().added_at()) > kBehindMs * kMillisecond;
@@ -174,12 +171,54 @@ pb::ClusterStatus make_status(const ClusterState& state, const Roster& roster, c
   status.set_unowned_chains(unowned);
   status.set_restored_at(state.settings().restored_at());
   status.set_edition(edition_of(state));
-  if (!node.empty()) return status;
+  if (!node.empty()) return;
   status.set_outdated_chains(count_outdated(state));
   if (const std::string& ahead = state.settings().went_back(); !ahead.empty())
     status.add_problems(fmt::format("{}; {} knows of later changes", kWentBackAdvice, ahead));
   judge_health(status, held_retentions(state), chains_on_others_vnis(state));
   for (std::string& risk : list_risks(state)) status.add_risks(std::move(risk));
+}
+
+// A fleet's status takes a second to make, so its nodes are added in turns, between other work.
+struct StatusJob {
+  Runtime& runtime;
+  raft::Host& host;
+  const Roster& roster;
+  std::string node;
+  TapWords taps;
+  std::function<void(Result<pb::ClusterStatus>)> answer;
+  pb::ClusterStatus status;
+};
+
+void end_job(StatusJob& job) {
+  const ClusterState* state = state_on(job.host);
+  if (state == nullptr) return job.answer(no_state());
+  complete_status(*state, job.roster, job.node, job.runtime.now(), job.runtime.wall(), job.status);
+  job.answer(std::move(job.status));
+}
+
+void go_on_with(const std::shared_ptr<StatusJob>& job) {
+  const ClusterState* state = state_on(job->host);
+  if (state == nullptr || !job->host.leads(kControlGroup)) return job->answer(no_state());
+  if (!job->node.empty() && state->node(job->node) == nullptr)
+    return job->answer(fail(Code::kNotFound, "there is no node '{}'", job->node));
+  auto& added = *job->status.mutable_nodes();
+  auto [next, end] = nodes_named(*state, job->node);
+  if (!added.empty()) next = state->nodes().upper_bound(added.rbegin()->record().spec().name());
+  for (int count = 0; next != end && count < kNodesInATurn; ++next, ++count)
+    *added.Add() = node_status(*state, job->roster, job->taps, next->second, job->runtime.now());
+  if (next != end) return job->runtime.after(0, [job] { go_on_with(job); });
+  job->host.run_long(added.size() * kTimeForANode, [job] { end_job(*job); });
+}
+
+}  // namespace
+
+pb::ClusterStatus make_status(const ClusterState& state, const Roster& roster, const TapWords& taps,
+                              const std::string& node, Nanos now, Nanos wall) {
+  pb::ClusterStatus status;
+  for (const auto& [name, record] : nodes_named(state, node))
+    *status.add_nodes() = node_status(state, roster, taps, record, now);
+  complete_status(state, roster, node, now, wall, status);
   return status;
 }
 
@@ -196,16 +235,11 @@ void serve_status(Runtime& runtime, raft::Host& host, const Roster& roster, std:
                                           const auto& answer) {
         if (state_on(host) == nullptr) return answer(no_state());
         const pb::Group& group = state_on(host)->groups().at(kControlGroup);
-        gather_taps(runtime, group, request, [&, request, answer](const TapWords& taps) {
-          const ClusterState* state = state_on(host);
-          if (state == nullptr || !host.leads(kControlGroup)) return answer(no_state());
-          if (!request.node().empty() && state->node(request.node()) == nullptr) {
-            return answer(fail(Code::kNotFound, "there is no node '{}'", request.node()));
-          }
-          pb::ClusterStatus status =
-              make_status(*state, roster, taps, request.node(), runtime.now(), runtime.wall());
-          status.set_controller(own_name);
-          answer(std::move(status));
+        gather_taps(runtime, group, request, [&, request, answer](TapWords taps) {
+          const auto job = std::make_shared<StatusJob>(
+              StatusJob{runtime, host, roster, request.node(), std::move(taps), answer});
+          job->status.set_controller(own_name);
+          go_on_with(job);
         });
       });
 }

@@ -5,7 +5,15 @@
 namespace cw::control {
 namespace {
 
-constexpr int kSentAwayInABeat = 2;
+constexpr size_t kSentAwayInABeat = 2;
+constexpr size_t kBeatsToBeRelieved = 400;
+
+// What it does beside answering syncs, counted in callers. It hears every server's heartbeats in any case,
+// which begins to matter at this size.
+size_t leaders_work(size_t servers) {
+  constexpr size_t kLargeFleet = 8000;
+  return (std::max(servers, kLargeFleet) - kLargeFleet) / 2;
+}
 
 // When a whole cluster starts, no replica is ready, and nodes that tried each in turn would connect to all.
 constexpr Nanos kStartingTime = kSecond;
@@ -60,8 +68,10 @@ void SyncRouter::reroute(HeldSyncs& held) {
   // A rush leaves the replicas uneven, and one that returns has no callers.
   pb::SyncUpdate away;
   away.set_redirected(true);
-  away.set_leader(relay_.emptier_than(held.callers()));
-  for (int i = 0; i < kSentAwayInABeat && !away.leader().empty(); ++i) held.answer_a_caller(away);
+  const size_t other_work = host_.leads(kControlGroup) ? leaders_work(directory_.servers()) : 0;
+  away.set_leader(relay_.emptier_than(held.callers() + other_work));
+  const size_t count = kSentAwayInABeat + other_work / kBeatsToBeRelieved;
+  for (size_t i = 0; i < count && !away.leader().empty(); ++i) held.answer_a_caller(away);
 }
 
 }  // namespace cw::control

@@ -71,7 +71,7 @@ SyncServer::SyncServer(Runtime& runtime, raft::Host& host, Client& client, Roste
       registrar_(client),
       relay_(runtime, host, roster, self),
       router_(runtime, host, relay_, directory, self),
-      held_(std::bind_front(&SyncServer::update_for, this)) {
+      held_(std::bind_front(&SyncServer::update_for, this), std::bind_front(&SyncServer::can_wait, this)) {
   serve<pb::SyncRequest, pb::SyncUpdate>(runtime_, kSync, std::bind_front(&SyncServer::on_sync, this));
   raft::after_beats(runtime_, 1, [this] { tick(); });
 }
@@ -146,6 +146,13 @@ pb::SyncUpdate SyncServer::update_for(const pb::NodeSpec& node, uint64_t revisio
     }
   }
   return router_.is_leaving_for(*state, node.role()) && is_empty(news) ? router_.redirect(node.role()) : news;
+}
+
+// A fleet's ports change hundreds of times a second, and each ledger node would be told of each by itself.
+bool SyncServer::can_wait(const pb::NodeSpec& node, uint64_t revision) const {
+  if (node.role() != pb::NodeSpec::LEDGER) return false;
+  const ClusterState* state = state_on(host_);
+  return state != nullptr && router_.serves(node.role()) && state->has_only_ports_since(revision);
 }
 
 void SyncServer::on_applied(const std::set<std::string>& touched) {

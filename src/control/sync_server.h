@@ -19,6 +19,7 @@ class SyncServer {
  private:
   void on_sync(pb::SyncRequest request, SyncAnswer answer);
   pb::SyncUpdate update_for(const pb::NodeSpec& node, uint64_t revision) const;
+  bool can_wait(const pb::NodeSpec& node, uint64_t revision) const;
   void tick();
 
   Runtime& runtime_;

@@ -83,7 +83,7 @@ NodeNames unheard(const ClusterState& state, const Roster& roster, const pb::Aud
     if (state.node(tap) != nullptr && !roster.has_saved(tap, audience.revision())) names.insert(tap);
   }
   for (const auto& [id, group] : state.groups()) {
-    if (id != kControlGroup && saved_orders(group, roster) < audience.groups())
+    if (id != kControlGroup && audience.groups() != 0 && saved_orders(group, roster) < audience.groups())
       names.insert(fmt::format("group {}", id));
   }
   if (!audience.everyone() && !audience.gateways()) return names;

@@ -18,13 +18,6 @@ uint64_t angle_of(const std::string& name) { return std::hash<std::string>()(nam
 
 }  // namespace
 
-VerifierPool::VerifierPool(const ClusterState& state, const Roster& roster, Nanos now)
-    : state_(state), roster_(roster) {
-  std::vector<const std::string*> names;
-  for (const std::string& name : state.verifiers()) names.push_back(&name);
-  fill(names, now);
-}
-
 VerifierPool::VerifierPool(const ClusterState& state, const Roster& roster, Nanos now,
                            const std::vector<ChainId>& chains)
     : state_(state), roster_(roster) {

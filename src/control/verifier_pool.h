@@ -48,7 +48,6 @@ class VerifierPool {
 
   using Fits = std::function<bool(const Verifier&)>;
 
-  VerifierPool(const ClusterState& state, const Roster& roster, Nanos now);
   // Only the verifiers that hold these chains, or may. It can move no other chains.
   VerifierPool(const ClusterState& state, const Roster& roster, Nanos now,
                const std::vector<ChainId>& chains);

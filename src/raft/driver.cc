@@ -12,6 +12,15 @@ namespace {
 
 constexpr int kFullDiskRetryTicks = 40;
 
+size_t bytes_to_apply(const std::vector<std::shared_ptr<Group>>& groups) {
+  size_t bytes = 0;
+  for (const auto& group : groups) {
+    const Core& core = group->replica().core();
+    bytes += core.log.bytes_between(core.state.applied(), core.commit);
+  }
+  return bytes;
+}
+
 }  // namespace
 
 Driver::Driver(Runtime& runtime, Store& store, HostOptions options)
@@ -112,7 +121,7 @@ void Driver::tick(int count) {
   after_beats(runtime_, 1, [this] { tick(kHeartbeatTicks); });
 }
 
-// Sends and starts the sync first, so that the network and the disk work while commands are applied.
+// Starts the sync first, so that the disk works while commands are applied.
 void Driver::flush() {
   std::vector<std::shared_ptr<Group>> awake;
   for (const GroupId id : std::exchange(awake_, {})) {
@@ -124,28 +133,29 @@ void Driver::flush() {
     if (!check(store_.failure()) || !check(core.failure)) return;
     transport_.post(core.outbox);
   }
-  warn_if_busy(awake);
   transport_.flush();
   if (std::ranges::any_of(awake, [](const auto& group) { return group->replica().needs_sync(); })) sync();
+  has_warned_ = !has_warned_ && warn_busy(bytes_to_apply(awake) / kBytesPerBusyTick);
   for (const auto& group : awake) {
-    if (check(group->apply()) && group->has_more_to_apply()) wake(group->replica().core().group);
+    if (has_warned_) {
+      wake(group->replica().core().group);
+    } else if (check(group->apply()) && group->has_more_to_apply()) {
+      wake(group->replica().core().group);
+    }
   }
 }
 
-// Every group that it leads falls silent, and not only those that have the commands.
-void Driver::warn_if_busy(const std::vector<std::shared_ptr<Group>>& applying) {
-  size_t bytes = 0;
-  for (const auto& group : applying) {
-    const Core& core = group->replica().core();
-    bytes += core.log.bytes_between(core.state.applied(), core.commit);
-  }
-  const auto ticks = static_cast<int>(std::min<size_t>(bytes / kBytesPerBusyTick, kSilenceTicks));
-  if (ticks < kLeastBusyTicks) return;
+bool Driver::warn_busy(size_t ticks) {
+  if (ticks < kLeastBusyTicks) return false;
+  bool leads = false;
   for (const auto& [id, group] : groups_) {
     if (group->replica().leader() == nullptr) continue;
-    group->replica().leader()->warn_busy(ticks);
+    group->replica().leader()->warn_busy(static_cast<int>(std::min<size_t>(ticks, kSilenceTicks)));
     transport_.post(group->replica().core().outbox);
+    leads = true;
   }
+  transport_.flush();
+  return leads;
 }
 
 void Driver::sync() {

@@ -25,6 +25,10 @@ class Driver {
   // The group has work to do. It is done after the current callback, together with all that came with it.
   void wake(GroupId id);
 
+  // Tells the followers of every group that it leads to wait that much longer. Returns whether it has. The
+  // messages leave only once the current callback has ended, so the long work must go in a later one.
+  bool warn_busy(size_t ticks);
+
   Runtime& runtime() const { return runtime_; }
   const Address& address() const { return options_.address; }
   const Status& health() const { return health_; }
@@ -34,7 +38,6 @@ class Driver {
   Status open(GroupId id);
   void tick(int count);
   void flush();
-  void warn_if_busy(const std::vector<std::shared_ptr<Group>>& applying);
   void sync();
   // Returns `status`, having stopped every replica if it is a failure.
   Status check(Status status);
@@ -50,6 +53,7 @@ class Driver {
   std::set<Address> written_off_;  // For the replicas that are opened later, as after a full disk.
   uint64_t ticks_ = 0;
   bool syncing_ = false;
+  bool has_warned_ = false;  // Of the commands that the next flush applies.
   Status health_;
 };
 

@@ -63,6 +63,10 @@ void Host::exercise_disks(GroupId group) {
   driver_->wake(group);
 }
 
+void Host::run_long(Nanos length, Runtime::Task task) {
+  driver_->warn_busy(length / kTick) ? driver_->runtime().after(0, std::move(task)) : task();
+}
+
 void Host::serve(Method method, Handler handler) {
   driver_->runtime().serve(
       method, [this, handler = std::move(handler)](std::string request, Runtime::Reply reply) {
@@ -84,6 +88,10 @@ StateMachine* Host::machine(GroupId group) const {
 bool Host::leads(GroupId group) const {
   Group* found = driver_->find(group);
   return found != nullptr && found->leader() != nullptr;
+}
+
+bool Host::seems_to_lead(GroupId group) const {
+  return leads(group) && driver_->find(group)->leader()->has_heard_quorum_lately();
 }
 
 std::optional<ReplicaStatus> Host::status(GroupId group) const {

@@ -61,6 +61,10 @@ class Host {
   // Reads that arrive together share one round of messages, and nothing is written.
   void read(GroupId group, std::function<void(Status)> done);
 
+  // Whether it leads, and a quorum has answered in the last few heartbeats. That costs no message and proves
+  // nothing, but a leader that is cut off soon knows it.
+  bool seems_to_lead(GroupId group) const;
+
   // Moves the group toward these voters while it serves: newcomers, which must have joined, catch up and
   // then all change at once. Leader only, and a new leader forgets it, so repeat it until the status is
   // settled on `voters`. A leader that is left out hands over by itself.
@@ -72,6 +76,10 @@ class Host {
   // Logs an empty entry if this replica leads. An idle group syncs nothing, and so cannot tell that a disk
   // hangs.
   void exercise_disks(GroupId group);
+
+  // Runs a task that will keep the thread for up to `length`, once this host's followers have been asked to
+  // be that much more patient.
+  void run_long(Nanos length, Runtime::Task task);
 
   // Serves the calls that GroupClient makes. `handler` runs only where leads(group); elsewhere the client is
   // pointed to the leader. If it answers kUnavailable, the client tries again.

@@ -129,6 +129,8 @@ uint64_t Leader::quorum(uint64_t own, const std::function<uint64_t(const Peer&)>
   });
 }
 
+bool Leader::has_heard_quorum_lately() const { return quorum(1, &Peer::heard_lately) > 0; }
+
 // This decides nothing, so it counts a member that is still copying the log.
 bool Leader::quorum_in_reach() const {
   return core_.quorum([&](const Address& address) {

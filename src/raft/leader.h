@@ -32,6 +32,7 @@ class Leader {
   // Returns a round that begins after this call. Once it is confirmed, no later leader had committed
   // anything at the time of the call.
   uint64_t request_round();
+  bool has_heard_quorum_lately() const;
   uint64_t confirmed_round() const { return confirmed_round_; }
 
   void change_members(Addresses voters) { target_ = std::move(voters); }

@@ -25,6 +25,8 @@ class Peer {
   bool recovering() const { return known_.recovering; }
   bool reachable() const { return known_.boot != 0 && !silent(); }
   bool silent() const { return silent_ticks_ >= kSilenceTicks; }
+  // An idle member that is well answers this often.
+  bool heard_lately() const { return known_.boot != 0 && silent_ticks_ < kQuietTicks + 2 * kHeartbeatTicks; }
   // A new leader has not seen how long a sync has been owed, so it asks for one of its own term first.
   bool stalled() const {
     return known_.unsynced_ticks == kStallTicks || !core_.log.holds(known_.durable, core_.log.term());

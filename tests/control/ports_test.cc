@@ -91,6 +91,26 @@ TEST_F(Ports, UnderChurnEachServerHasItsOwnRowsAndTheSettingsStay) {
   EXPECT_THAT(fleet_.agent(record().verifier()).directory().find_chain(kChain)->ports(), IsEmpty());
 }
 
+TEST_F(Ports, CostLedgerNodesNoSyncsThoughTheyHearOfOtherChangesAtOnce) {
+  int syncs = 0;
+  const std::string ledger = fleet_.ledgers()[fleet_.ledgers()[0] == fleet_.leader() ? 1 : 0];
+  fleet_.world().network().filter = [&, from = fleet_.process(ledger).address()](const sim::Packet& packet) {
+    syncs += packet.from == from && !packet.is_reply && packet.method == control::kSync ? 1 : 0;
+    return Nanos{0};
+  };
+  for (int id = 0; id < 100; ++id) {
+    begin_call(gateway_, {"PUT", path(id, 0), body(id)});
+    fleet_.world().run_for(20 * kMillisecond);
+  }
+  fleet_.world().network().filter = {};
+  EXPECT_GT(record().ports_size(), 90);
+  EXPECT_LE(syncs, 6);
+
+  EXPECT_TRUE(fleet_.apply(with_guests(4)));
+  fleet_.world().run_for(20 * kMillisecond);
+  EXPECT_NE(fleet_.agent(ledger).directory().find_chain(kChain + 1), nullptr);
+}
+
 TEST_F(Ports, WorkersDoNotOverwriteEachOtherAndNewSettingsKeepTheRows) {
   std::vector<std::shared_ptr<Reply>> replies;
   for (const int id : {3, 1, 2}) replies.push_back(begin_call(gateway_, {"PUT", path(id, 0), body(id)}));

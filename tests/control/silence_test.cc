@@ -60,6 +60,23 @@ TEST(Silence, OfVerifiersThatAreConnectingForTheirFirstChainsCostsNoneUntilTheyH
   EXPECT_EQ(fleet.assignments(), 2 * kServers + 1);
 }
 
+TEST(Silence, N1745_TheLastOfACrowdKeepsItsChainsWhenTheOthersAreBack) {
+  constexpr int kServers = 1000;
+  constexpr int kSilent = 800;
+  Started fleet({.servers = kServers}, kServers);
+  fleet.world().run_for(10 * kSecond);
+  for (int i = 0; i < kSilent; ++i) fleet.process(fmt::format("verifier-{}", i)).pause();
+  fleet.world().run_for(4500 * kMillisecond);
+  for (int i = 2; i < kSilent; ++i) fleet.process(fmt::format("verifier-{}", i)).resume();
+  fleet.world().run_for(2500 * kMillisecond);
+  fleet.process("verifier-0").resume();
+  fleet.world().run_for(2 * kSecond);
+  EXPECT_EQ(fleet.chains_on("verifier-0"), 1);
+  EXPECT_EQ(fleet.chains_on("verifier-1"), 0);
+  EXPECT_EQ(fleet.assignments(), kServers + 1);
+  EXPECT_EQ(fleet.status()->nodes_size(), fleet.state()->nodes().size());  // Over several turns.
+}
+
 TEST(Silence, TowardGroupZeroAloneCostsNoChainForAWhile) {
   Started fleet({}, 3);
   fleet.process("verifier-0").pause();
