@@ -24,28 +24,38 @@ constexpr Nanos kLongestWait = 2 * kSecond;
 Admission::Admission(Runtime& runtime, Propose propose)
     : runtime_(runtime),
       propose_(std::move(propose)),
-      gather_alarm_(runtime, [this] { propose_gathered(); }),
+      gather_alarm_(runtime, [this] { propose_due(); }),
       window_(kLeastWindow),
       shed_alarm_(runtime, [this] { shed(); }) {}
 
 void Admission::add(Proposal proposal) { gather(std::move(proposal), proposed_at_ + kProposalGap); }
 
+// Beside bulk commands it has a line to stand in, and waiting first would spare no sync.
 void Admission::add_unhurried(Proposal proposal) {
+  if (bulk_bytes_in_ > 0) return add(std::move(proposal));
   gather(std::move(proposal), proposed_at_ - proposed_at_ % kUnhurriedGap + kUnhurriedGap);
 }
 
 void Admission::gather(Proposal proposal, Nanos due) {
-  gathered_bytes_ += proposal.command.size();
-  gathered_.push_back(std::move(proposal));
-  runtime_.now() >= due || gathered_bytes_ >= kWorthABatch ? propose_gathered() : gather_alarm_.ring_by(due);
+  Gathered& gathered = gathered_[proposal.group];
+  gathered.bytes += proposal.command.size();
+  gathered.proposals.push_back(std::move(proposal));
+  gathered.due = std::min(gathered.due, gathered.bytes >= kWorthABatch ? runtime_.now() : due);
+  runtime_.now() >= gathered.due ? propose_due() : gather_alarm_.ring_by(gathered.due);
 }
 
-void Admission::propose_gathered() {
-  if (gathered_.empty()) return;
-  proposed_at_ = runtime_.now();
-  gathered_bytes_ = 0;
-  for (Proposal& proposal : std::exchange(gathered_, {}))
-    propose_(proposal.group, std::move(proposal.command), std::move(proposal.reply));
+void Admission::propose_due() {
+  const Nanos now = runtime_.now();
+  for (auto& [group, gathered] : gathered_) {
+    if (gathered.proposals.empty()) continue;
+    if (now < gathered.due) {
+      gather_alarm_.ring_by(gathered.due);
+      continue;
+    }
+    proposed_at_ = now;
+    for (Proposal& proposal : std::exchange(gathered, {}).proposals)
+      propose_(group, std::move(proposal.command), std::move(proposal.reply));
+  }
 }
 
 void Admission::add_bulk(const std::string& tenant, Proposal proposal) {

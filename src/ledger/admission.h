@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "base/alarm.h"
@@ -24,7 +25,7 @@ class Admission {
 
   Admission(Runtime& runtime, Propose propose);
 
-  // Proposes it within a few milliseconds.
+  // Proposes it within a few milliseconds, with all that wait for its group.
   void add(Proposal proposal);
 
   // Proposes it within two beats, together with all others, and in place of a heartbeat.
@@ -39,16 +40,21 @@ class Admission {
     Nanos since = 0;
   };
 
+  struct Gathered {
+    std::vector<Proposal> proposals;
+    size_t bytes = 0;
+    Nanos due = kForever;
+  };
+
   void gather(Proposal proposal, Nanos due);
-  void propose_gathered();
+  void propose_due();
   void admit_bulk();
   void on_bulk_done(size_t bytes, Nanos took, bool committed);
   void shed();
 
   Runtime& runtime_;
   Propose propose_;
-  std::vector<Proposal> gathered_;
-  size_t gathered_bytes_ = 0;
+  std::map<raft::GroupId, Gathered> gathered_;
   Nanos proposed_at_ = kLongAgo;
   Alarm gather_alarm_;
 

@@ -1,12 +1,11 @@
 #pragma once
 
-#include <map>
-
+#include "base/indexed_map.h"
 #include "ledger/chain_list.h"
 
 namespace cw::ledger {
 
-using Chains = std::map<ChainId, ChainList>;
+using Chains = IndexedMap<ChainId, ChainList>;
 
 // Erases the windows that closed longer ago on the ledger's clock than their chain's retention time, with
 // their index rows, and the history that is older than both that and the tick's time for it. It closes the

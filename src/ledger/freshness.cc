@@ -96,6 +96,19 @@ bool Reporter::could_renew_any(Nanos age, Nanos now) const {
   return std::ranges::any_of(late_, [&](ChainId chain) { return could_renew(chain, age, now); });
 }
 
+// The report waits for the leader's thread, and so do the poll that just misses it and the next.
+Nanos Reporter::last_safe_age() const {
+  constexpr Nanos kBetweenPolls = 50 * kMillisecond;
+  return kBehindAfter - kBetweenPolls - 3 * wait_;
+}
+
+bool Reporter::must_hurry(Nanos now) const {
+  const Nanos safe = last_safe_age();
+  return std::ranges::any_of(late_, [&](ChainId chain) {
+    return could_renew(chain, safe, now) && held_.at(chain).complete_at() > now - safe;
+  });
+}
+
 // The leader read its clock before its reply arrived, so it has moved on at least this far.
 Nanos Reporter::leader_time(Nanos now) const {
   const Nanos since_reply = now - replied_at_;
@@ -145,6 +158,7 @@ bool Reporter::take(const pb::FreshnessReply& reply, Nanos now) {
   if (!new_leader && reply.now() > leader_.now() + passed + passed / kDriftDivisor + kLeastSleep) woke_ = now;
   leader_ = reply;
   replied_at_ = now;
+  wait_ = new_leader ? 0 : std::max(now - reported_at_, wait_ - wait_ / 32);
   return new_leader;
 }
 

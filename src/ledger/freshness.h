@@ -73,6 +73,11 @@ class Reporter {
   bool could_renew(ChainId chain, Nanos age, Nanos now) const;
   bool could_renew_any(Nanos age, Nanos now) const;
 
+  // Whether a report now would keep a chain current that, without it, readers could soon see as behind. A
+  // slow leader makes that sooner, and makes it hopeless for the oldest chains.
+  bool must_hurry(Nanos now) const;
+  Nanos last_safe_age() const;
+
   // What the leader asks for between two reports.
   Nanos least_gap() const { return leader_.least_gap_ms() * kMillisecond; }
 
@@ -99,6 +104,7 @@ class Reporter {
   Nanos replied_at_ = 0;       // when that arrived,
   Nanos asked_at_ = 0;         // and when its report was made.
   Nanos reported_at_ = 0;
+  Nanos wait_ = 0;         // The longest that reports have lately taken.
   Nanos woke_ = kLongAgo;  // Our clock last stood still before this. Earlier times are older than they look.
 };
 

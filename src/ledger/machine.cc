@@ -40,6 +40,13 @@ Age age_at_arrival(const pb::LedgerCommand::Stamp& stamp, int write) {
   return write < stamp.lags_size() ? stamp.lags(write) * Age{kLagUnit / kMillisecond} : kUnknownAge;
 }
 
+// A chain is written too seldom to stay in the cache. So its lines are asked for together, not one by one.
+void prefetch(const ChainList& chain) {
+  constexpr size_t kLine = 64;
+  for (size_t at = 0; at < sizeof chain; at += kLine)
+    __builtin_prefetch(reinterpret_cast<const char*>(&chain) + at);
+}
+
 bool well_formed(std::string_view page) {
   PageReader reader(page);
   for (Verdict verdict; reader.next(verdict);) {
@@ -272,6 +279,7 @@ Result<std::string> Machine::apply(std::string_view bytes, raft::Batch& changes)
   pb::LedgerResult result;
   std::map<ChainId, int> writes_for;
   size_t answered = 0;
+  for (const Write& write : command.writes()) prefetch(chain(chain_of(write)));
   for (const Write& write : command.writes()) {
     const Age age = age_at_arrival(command.stamp(), result.writes_size());
     pb::LedgerResult::Write& answer = *result.add_writes();

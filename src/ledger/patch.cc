@@ -1,5 +1,7 @@
 #include "ledger/patch.h"
 
+#include <bit>
+
 #include "base/wire.h"
 
 namespace cw::ledger {
@@ -25,15 +27,23 @@ uint64_t patched_size(std::string_view patch) { return Reader(patch).varint(); }
 std::optional<std::string> apply_patch(std::string_view old, std::string_view patch) {
   Reader in(patch);
   const uint64_t size = in.varint();
-  std::string patched;
-  uint64_t mask = 0;
-  for (size_t i = 0; i < size && in.ok(); ++i) {
-    if (i % 8 == 0) mask = in.fixed(1);
-    const bool differs = (mask >> i % 8 & 1) != 0;
-    if (!differs && i >= old.size()) return std::nullopt;
-    patched.push_back(differs ? static_cast<char>(in.fixed(1)) : old[i]);
+  if (!in.ok() || size > 8 * in.left()) return std::nullopt;
+  std::string patched(old.substr(0, size));
+  patched.resize(size);
+  size_t next = patch.size() - in.left();
+  size_t added = 0;  // Every byte past the old end must be given.
+  for (size_t first = 0; first < size; first += 8) {
+    if (next == patch.size()) return std::nullopt;
+    for (unsigned mask = static_cast<uint8_t>(patch[next++]); mask != 0; mask &= mask - 1) {
+      const size_t place = first + std::countr_zero(mask);
+      if (place >= size) break;
+      if (next == patch.size()) return std::nullopt;
+      patched[place] = patch[next++];
+      added += place >= old.size() ? 1 : 0;
+    }
   }
-  return in.ok() && in.done() ? std::optional(std::move(patched)) : std::nullopt;
+  return next == patch.size() && old.size() + added >= size ? std::optional(std::move(patched))
+                                                            : std::nullopt;
 }
 
 }  // namespace cw::ledger

@@ -38,12 +38,10 @@
 // the clock has replaced, and each incident row the latest of those times. Appends whose pages are of version
 // 1 or 2 make incidents by the rules of their day, so that replicas agree on positions across an upgrade.
 //
-// A head is written when a page is sealed, an hour or a window opens, a window expires, the chain is claimed,
-// its first block comes, or a tick tells a blackout or a stall, and at every ninth append. Other appends
-// write a step: varints for the chain's count of appends, the group's last incident position and the write's
-// serial, then its page and its mark's patch as texts, then varints for the ledger's clock, the chain's age
-// and, unless it is 0, the stamp's `rules`, and a 1 if the append had a checkpoint. A replica that starts
-// applies the steps that its heads lack.
+// Only earlier releases wrote steps: varints for the chain's count of appends, the group's last incident
+// position and the write's serial, then its page and its mark's patch as texts, then varints for the ledger's
+// clock, the chain's age and, unless it is 0, the stamp's `rules`. A replica that starts applies those that
+// its heads lack.
 namespace cw::ledger {
 
 enum class Table : char {

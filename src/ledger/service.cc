@@ -50,14 +50,15 @@ template <typename Query, typename Answer>
 void Service::serve_read(Method method, Result<Answer> (*read)(const Machine&, const Query&, Nanos)) {
   raft::serve<Query, Answer>(host_, method, [this, read](raft::GroupId group, Query query, auto reply) {
     if (Status allowed = hide_foreign(query, foreign_in(group)); !allowed) return reply(allowed.error());
-    const bool confirm = needs_confirming(query);
+    const bool confirm = needs_confirming(query) || !host_.seems_to_lead(group);
     Runtime::Task answer = [this, read, group, query = std::move(query), reply] {
       Machine* found = machine_on_time(group);
       reply(found == nullptr
                 ? no_verdicts(group)
                 : with_withdrawals(read(*found, query, runtime_.now()), *found, query.revision()));
     };
-    if (!confirm) return answer();
+    // After the reports that came with it, which a busy thread may not have read yet.
+    if (!confirm) return runtime_.after(0, std::move(answer));
     host_.read(group, [this, answer = std::move(answer), reply](const Status& current) mutable {
       if (!current) return reply(current.error());
       if (std::is_same_v<Query, pb::PollQuery>) return answer();  // It serves every tenant, and is bounded.

@@ -11,7 +11,8 @@ namespace {
 constexpr Nanos kGather = 20 * kMillisecond;
 constexpr Nanos kRetrySpread = 250 * kMillisecond;  // A command fails only after seconds of waiting.
 
-// Reports are seldom, unless one would keep a chain from reading as behind. A busy leader asks for fewer.
+// Reports are seldom, unless one would keep a chain from reading as behind. A busy leader asks for fewer,
+// and gets more only from those who must hurry.
 constexpr Nanos kShortestReportGap = 100 * kMillisecond;
 constexpr Nanos kLongestReportGap = 300 * kMillisecond;
 constexpr Nanos kRenewAtAge = 1750 * kMillisecond;
@@ -192,6 +193,12 @@ void Sink::plan_report(uint32_t id) {
       group.reported_at + std::max(reporter.least_gap(), group.report_due ? 0 : kShortestReportGap);
   const Nanos routine = group.reported_at + kLongestReportGap;
   const Nanos look = std::min(routine - kRenewAtAge, reporter.oldest_late()) + kRenewAtAge;
+  if (reporter.least_gap() > 0 || reporter.last_safe_age() < kRenewAtAge) {
+    if (now >= group.reported_at + kShortestReportGap && reporter.must_hurry(now)) return report(id);
+    const Nanos hurry_at =
+        std::max(reporter.oldest_late() + reporter.last_safe_age(), group.reported_at + kShortestReportGap);
+    if (hurry_at > now) group.report_alarm.ring_by(hurry_at);
+  }
   if (now < allowed) return group.report_alarm.ring_by(group.report_due ? allowed : std::max(allowed, look));
   if (now >= routine || group.report_due || reporter.could_renew_any(kRenewAtAge, now)) return report(id);
   group.report_alarm.ring_by(look > now ? look : std::min(routine, now + kShortestReportGap / 2));

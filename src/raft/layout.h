@@ -23,8 +23,8 @@
 // - `a` group | The last applied index, then one byte: the slot in use, 0 or 1.
 // - `s` group slot key | The state machine's value.
 //
-// A command's changes and the `a` record are one atomic write. It is not synced, since the log can repeat it.
-// One sync, on a worker thread, covers the logs of all groups.
+// The changes of one or more commands and the `a` record are one atomic write. It is not synced, since the
+// log can repeat it. One sync, on a worker thread, covers the logs of all groups.
 namespace cw::raft::layout {
 
 std::string term_key(GroupId group);  // It exists for exactly the groups that the store holds.

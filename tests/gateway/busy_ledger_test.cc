@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <ranges>
 
 #include "gateway/tenant/limits.h"
@@ -116,7 +114,7 @@ TEST_F(BusyLedger, AsksForFewerReportsUntilItHasRecovered) {
   EXPECT_GT(reports_in(6 * kSecond), 2 * usual);  // Those now keep the chains from reading as behind.
 }
 
-TEST_F(BusyLedger, Open_K93_AQuietChainStaysCurrentWhileOthersKeepTheThreadBusy) {
+TEST_F(BusyLedger, K93_AQuietChainStaysCurrentWhileOthersKeepTheThreadBusy) {
   complete_at[kWeb] = [](Nanos now) { return now - 1500 * kMillisecond; };
   claim(kWeb);
   const auto stream = send("/v1/chains/web/verdicts?follow=true");
@@ -130,7 +128,7 @@ TEST_F(BusyLedger, Open_K93_AQuietChainStaysCurrentWhileOthersKeepTheThreadBusy)
   };
   world.run_for(kSecond);
   ASSERT_FALSE(ever_behind(10 * kMillisecond));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(ever_behind(140 * kMillisecond)), "");
+  EXPECT_FALSE(ever_behind(140 * kMillisecond));
 }
 
 TEST_F(BusyLedger, AStallTooShortForAnElectionStartsNoHandshake) {

@@ -34,6 +34,33 @@ TEST(Patch, IsRefusedIfCutShortOrForALongerString) {
     EXPECT_EQ(apply_patch("abcd", patch.substr(0, size)), std::nullopt);
 }
 
+// Replicas of two releases must refuse the same.
+TEST(Patch, OfAnyBytesIsReadAsByteByByte) {
+  const auto plainly = [](std::string_view old, std::string_view patch) -> std::optional<std::string> {
+    Reader in(patch);
+    const uint64_t size = in.varint();
+    std::string patched;
+    uint64_t mask = 0;
+    for (size_t i = 0; i < size && in.ok(); ++i) {
+      if (i % 8 == 0) mask = in.fixed(1);
+      const bool differs = (mask >> i % 8 & 1) != 0;
+      if (!differs && i >= old.size()) return std::nullopt;
+      patched.push_back(differs ? static_cast<char>(in.fixed(1)) : old[i]);
+    }
+    return in.ok() && in.done() ? std::optional(patched) : std::nullopt;
+  };
+  std::mt19937 dice(1);
+  int taken = 0;
+  for (int trial = 0; trial < 200'000; ++trial) {
+    const std::string old(dice() % 12, 'o');
+    std::string patch(dice() % 10, 0);
+    for (char& byte : patch) byte = static_cast<char>(dice() % 4 == 0 ? dice() : dice() % 12);
+    ASSERT_EQ(apply_patch(old, patch), plainly(old, patch));
+    taken += plainly(old, patch) ? 1 : 0;
+  }
+  EXPECT_GT(taken, 1000);
+}
+
 TEST(Command, SurvivesPacking) {
   Ledger ledger;
   pb::LedgerCommand command = ledger.claim_command(9, 4, UINT32_MAX);

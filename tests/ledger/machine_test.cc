@@ -187,7 +187,9 @@ TEST(MachineOfAnEarlierRelease, FailsAtTheNextEditionsFirstCommandAndAtItsRows) 
     *command.mutable_stamp() = leader.stamp(command, kSecond);
     for (const auto& [machine, store] : {std::pair(&leader, &rows), {&earlier, &earlier_rows}}) {
       raft::Batch changes;
-      if (machine->apply(command.SerializeAsString(), changes)) std::ignore = store->write(changes);
+      if (!machine->apply(command.SerializeAsString(), changes)) continue;
+      machine->add_rows_left_out(changes);
+      std::ignore = store->write(changes);
     }
   };
   tick_both();

@@ -10,9 +10,12 @@ namespace {
 
 constexpr Nanos kLookForGroupsEvery = 200 * kMillisecond;
 
-// A leader that is asked to confirm that it leads sends a message to every replica. That is needed only now
-// and then, to find out that it has been cut off.
+// A leader that is asked to confirm that it leads sends a message to every replica. That is needed only to
+// call a retired chain's list whole, and only now and then. One that is cut off stops answering by itself.
 constexpr uint64_t kConfirmEvery = 4;
+
+constexpr Nanos kDriftDivisor =
+    500;  // Two monotonic clocks differ in rate by less than one part in this many.
 
 // A group's chains are polled in parts, so that reads do not wait, here or on the leader, for the news of
 // all.
@@ -215,7 +218,7 @@ Followers::Part Followers::next_part(Group& group, ChainId from) {
   }
   Part part;
   pb::PollQuery& query = part.query;
-  query.set_unconfirmed(!group.confirming);
+  query.set_unconfirmed(true);
   query.set_session(group.session);
   query.set_previous(group.previous);
   query.set_first_chain(from);
@@ -228,6 +231,7 @@ Followers::Part Followers::next_part(Group& group, ChainId from) {
     part.feeds.emplace_back(id, &feed);
     const pb::ChainRecord* record = group.confirming ? ledger_.directory().find_chain(id) : nullptr;
     feed.list_end = record == nullptr ? 0 : record->list_end();
+    if (record != nullptr && record->retired()) query.set_unconfirmed(false);
     if (std::exchange(feed.session, group.session) == group.session) continue;
     query.add_chains(id);
     query.add_from(feed.watch.next);
@@ -242,13 +246,20 @@ void Followers::poll(uint32_t id, ChainId from) {
   ledger_.read_now<pb::PollAnswer>(
       id, ledger::kPoll, part->query, [=, this, &group](const auto& answer, Nanos asked_at) {
         const bool in_step = answer && is_whole(*answer);
-        if (!answer || !part->query.unconfirmed()) note_silence(*part, !answer);
-        if (in_step) deliver(*part, *answer, asked_at);
-        if (in_step) group.previous = answer->now();
-        if (!in_step) group.session = 0;
+        Runtime& runtime = ledger_.runtime();
+        if (!answer || group.confirming) note_silence(*part, !answer);
+        if (in_step) {
+          // A session is with one leader, so its clock shows how long the poll waited for its thread.
+          const Nanos passed = group.previous == 0 ? 0 : answer->now() - group.previous;
+          group.previous_here =
+              std::clamp(group.previous_here + passed - passed / kDriftDivisor, asked_at, runtime.now());
+          group.previous = answer->now();
+          deliver(*part, *answer, asked_at, group.previous_here);
+        } else {
+          group.session = 0;
+        }
         if (answer && answer->lost() && part->query.previous() != 0) return poll(id, from);
         if (part->query.end_chain() != 0) return poll(id, part->query.end_chain());
-        Runtime& runtime = ledger_.runtime();
         const Nanos next = group.round_began - group.round_began % kPollEvery + kPollEvery;
         const Nanos pause = std::max(next - runtime.now(), kPollEvery / 2);
         runtime.after(pause, [this, id] { begin_round(id); });
@@ -261,7 +272,7 @@ void Followers::note_silence(const Part& part, bool silent) {
   }
 }
 
-void Followers::deliver(const Part& part, const pb::PollAnswer& answer, Nanos asked_at) {
+void Followers::deliver(const Part& part, const pb::PollAnswer& answer, Nanos asked_at, Nanos given_at) {
   auto slice = answer.slices().begin();
   int listed = 0;
   ChainId last_listed = 0;
@@ -276,8 +287,9 @@ void Followers::deliver(const Part& part, const pb::PollAnswer& answer, Nanos as
     }
     // Only a confirmed leader's list of a retired chain is known to be whole.
     const ledger::Age age = feed->watch.age(answer);
-    const Nanos complete_at =
-        part.query.unconfirmed() ? ledger::moment_of(age, asked_at) : ledger_.complete_at(id, age, asked_at);
+    Nanos complete_at = ledger::moment_of(age, given_at);
+    if (!part.query.unconfirmed())
+      complete_at = std::max(complete_at, ledger_.complete_at(id, age, asked_at));
     for (const Follower& follower : feed->followers) {
       // One that is ahead has just read for itself, or has a cursor that the read refuses.
       if (follower.place->next != feed->watch.next) catch_up(follower);

@@ -15,7 +15,7 @@ class VerdictStream final : public Stream {
     ChainRef chain;
     uint64_t next = 0;  // All before this has been written, or does not match.
     Nanos complete_at = kLongAgo;
-    bool silent = false;     // Its group did not answer the last poll that it had to confirm.
+    bool silent = false;     // Its group did not answer the last poll.
     bool reading = false;    // For itself, or waiting to.
     bool caught_up = false;  // It has been at the end of the list.
     bool expired = false;    // Both since the last status.
@@ -79,9 +79,10 @@ class Followers {
     std::map<ChainId, Feed> feeds;  // One is erased only between rounds.
     uint64_t rounds = 0;
     Nanos round_began = 0;
-    bool confirming = false;  // In the present round.
-    uint64_t session = 0;     // 0 until the next poll opens one.
-    Nanos previous = 0;
+    bool confirming = false;       // In the present round.
+    uint64_t session = 0;          // 0 until the next poll opens one.
+    Nanos previous = 0;            // When the leader gave its last answer, on its own clock,
+    Nanos previous_here = 0;       // and the earliest that this can have been on ours.
     std::vector<ChainId> dropped;  // Since the last poll.
   };
   struct Part {
@@ -95,7 +96,7 @@ class Followers {
   void poll(uint32_t group, ChainId from);
   Part next_part(Group& group, ChainId from);
   static void note_silence(const Part& part, bool silent);
-  void deliver(const Part& part, const pb::PollAnswer& answer, Nanos asked_at);
+  void deliver(const Part& part, const pb::PollAnswer& answer, Nanos asked_at, Nanos given_at);
   void catch_up(const Follower& follower);
   void read_lagging(const std::shared_ptr<VerdictStream>& stream);
 

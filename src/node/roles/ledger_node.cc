@@ -80,12 +80,18 @@ LedgerNode::LedgerNode(GatedRuntime& runtime, raft::Store& store, Membership mem
   service_.has_room = [this](raft::GroupId group) {
     return has_room_for_verdicts(agent().directory(), group);
   };
-  service_.chains_given = [this](raft::GroupId group) {
-    std::vector<ChainId> given;
-    for (const auto& [id, record] : agent().directory().chains()) {
-      if (record.group() == group && !record.retired()) given.push_back(id);
+  // All its groups ask in one turn, and share a pass over the cluster's chains.
+  service_.chains_given = [this, listed_at = uint64_t{0},
+                           given =
+                               std::map<raft::GroupId, std::vector<ChainId>>()](raft::GroupId group) mutable {
+    const control::Directory& directory = agent().directory();
+    if (std::exchange(listed_at, directory.revision()) != directory.revision()) {
+      given.clear();
+      for (const auto& [id, record] : directory.chains()) {
+        if (!record.retired()) given[record.group()].push_back(id);
+      }
     }
-    return given;
+    return given[group];
   };
   keep_exercising_disks();
 }
