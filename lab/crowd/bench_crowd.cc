@@ -33,6 +33,7 @@ struct Options {
   Shape shape;
   Nanos length = 20 * kSecond;
   int followed = 2000;
+  size_t applies = 1;
   std::optional<int> port_changes;  // A second.
   std::vector<std::string> faults;
   std::string data_dir;
@@ -83,7 +84,8 @@ class Run {
     note(figures_["join_ms"] = ms_since(began), "ms to join");
 
     began = lab_now();
-    if (Status added = cluster_.add_chains(); !added) return added;
+    const auto is_added = [this](ChainId id) { return scores_.row(id).reached_a_tap.load(); };
+    if (Status added = cluster_.add_chains(options_.applies, is_added); !added) return added;
     note(ms_since(began), "ms to save the chains");
     if (!wait_for("claims", [&] { return all_claimed_since(began); })) {
       const auto row = std::ranges::find_if(rows(), [](const auto& each) { return each.claimed_at == 0; });
@@ -293,6 +295,8 @@ void add_bench_crowd(CLI::App& bench) {
       ->check(CLI::Range(10, 50'000));
   command.add_option("--port-changes", options->port_changes, "A second; by default one for each 30 servers")
       ->check(CLI::Range(0, 2000));
+  command.add_option("--applies", options->applies, "How many batches of 500 chains are added at once")
+      ->check(CLI::Range(1, 16));
   command.add_option("--faults", options->faults)->delimiter(',')->check(CLI::IsMember(choices));
   command.add_flag("--agents-only", options->shape.agents_only, "Chains are claimed, but have no verdicts");
   command.add_option("--data-dir", options->data_dir, "Keep the cluster's data and logs in this new folder");

@@ -1,6 +1,7 @@
 #include "lab/crowd/cluster.h"
 
 #include <csignal>
+#include <future>
 
 #include "os/files.h"
 
@@ -25,15 +26,28 @@ Status Cluster::start() {
   return {};
 }
 
-Status Cluster::add_chains() {
+Status Cluster::add_chains(size_t at_once, const std::function<bool(ChainId)>& is_added) {
   constexpr int kChainsInABatch = 500;
-  pb::ApplySpecs batch;
-  for (int chain = 1; chain <= shape_.chains; ++chain) {
-    *batch.add_chains() = shape_.chain_spec(chain);
-    if (batch.chains_size() < kChainsInABatch && chain < shape_.chains) continue;
-    if (const auto added = operator_->ask<pb::ChangeAnswer>("POST", "apply", &batch); !added)
-      return added.error();
-    batch.Clear();
+  constexpr std::chrono::milliseconds kLookEvery(2);
+  std::deque<std::future<Status>> under_way;
+  for (int first = 1; first <= shape_.chains; first += kChainsInABatch) {
+    pb::ApplySpecs batch;
+    for (int chain = first; chain <= shape_.chains && batch.chains_size() < kChainsInABatch; ++chain)
+      *batch.add_chains() = shape_.chain_spec(chain);
+    auto http = connect(kZones - 1);
+    if (!http) return http.error();
+    under_way.push_back(std::async(
+        std::launch::async,
+        [batch = std::move(batch), client = cli::OperatorClient(std::move(*http), false)]() mutable {
+          const auto added = client.ask<pb::ChangeAnswer>("POST", "apply", &batch);
+          return added ? Status() : added.error();
+        }));
+    while (!is_added(first) && under_way.back().wait_for(kLookEvery) != std::future_status::ready) {
+    }
+    const bool goes_on = is_added(first) && first + kChainsInABatch <= shape_.chains;
+    for (; under_way.size() >= (goes_on ? at_once : 1); under_way.pop_front()) {
+      if (Status added = under_way.front().get(); !added) return added;
+    }
   }
   return {};
 }

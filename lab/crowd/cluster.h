@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/verdict.h"
 #include "cli/operator_client.h"
 #include "lab/crowd/shape.h"
 #include "setup/child.h"
@@ -22,7 +23,9 @@ class Cluster {
 
   // The folder must have been set up from the shape's settings. It does not wait for the nodes.
   Status start();
-  Status add_chains();
+  // An answer waits for the taps, so up to `at_once` batches are under way. Chains must get their ids in
+  // order, so each is sent only once the one before `is_added`.
+  Status add_chains(size_t at_once, const std::function<bool(ChainId)>& is_added);
   Result<pb::ClusterStatus> status() { return operator_->ask<pb::ClusterStatus>("GET", "status"); }
   // With the operator's token. It tries that gateway first.
   Result<std::unique_ptr<http::Client>> connect(size_t gateway) const;

@@ -17,6 +17,7 @@ control::AgentHooks tap_hooks(Runtime& runtime, pb::NodeSpec::Role role, const S
   control::AgentHooks hooks;
   hooks.on_chain = [role, &scores](const pb::ChainRecord& record) {
     Scoreboard::Row& row = scores.row(record.chain().id());
+    row.reached_a_tap = true;
     if (role == pb::NodeSpec::TAGGER) row.ports_at_tagger = sum_of_ports(record.chain());
     if (role == pb::NodeSpec::EXIT) row.ports_at_exit = sum_of_ports(record.chain());
   };

@@ -18,6 +18,7 @@ class Scoreboard {
     std::atomic<uint64_t> part;          // and where that verifier is played.
     std::atomic<int64_t> claimed_at;     // By lab_now(), when the latest successful claim was sent.
     std::atomic<uint64_t> needless_moves;
+    std::atomic<bool> reached_a_tap;
     std::atomic<uint64_t> ports_at_tagger;  // These two are sum_of_ports() of what that tap has last heard.
     std::atomic<uint64_t> ports_at_exit;
   };
