@@ -8,6 +8,7 @@ namespace cw::control {
 namespace {
 
 constexpr Nanos kTimeout = 500 * kMillisecond;
+constexpr Nanos kTellRatesEvery = 3 * kSecond;
 constexpr int kWorthABatch = 16;  // Fewer go at every second beat.
 constexpr size_t kUnevenCallers = 100;
 constexpr int kMostBeatsBehind = kLongestLag / raft::kBeat;
@@ -54,6 +55,7 @@ void HeartbeatRelay::send() {
   call<pb::Heartbeats>(runtime_, status->leader, kRelay, batch, kTimeout,
                        [this, applied = status->applied](const Result<pb::Heartbeats>& answer) {
                          if (!answer) return;
+                         roster_.hear_rates(*answer);
                          owed_ = std::min(owed_, answer->applied());
                          if (applied >= owed_)
                            std::tie(owed_, beats_behind_) = std::pair(answer->applied(), 0);
@@ -70,6 +72,10 @@ Result<pb::Heartbeats> HeartbeatRelay::receive(const pb::Heartbeats& batch) {
   others_[batch.relay()] = {batch.callers(), runtime_.now()};
   pb::Heartbeats answer = emptiest();
   answer.set_applied(host_.status(kControlGroup)->applied);
+  if (Nanos& due = rates_due_[batch.relay()]; runtime_.now() >= due) {
+    due = runtime_.now() + kTellRatesEvery;
+    roster_.tell_rates(answer);
+  }
   return answer;
 }
 

@@ -45,6 +45,7 @@ class HeartbeatRelay {
   raft::Index owed_ = 0;  // The leader had applied this,
   int beats_behind_ = 0;  // so long ago.
   size_t callers_ = 0;
+  std::map<raft::Address, Nanos> rates_due_;  // By relay.
   std::map<raft::Address, Load>
       others_;  // The leader hears of every relay, and a relay of the emptiest replica.
 };

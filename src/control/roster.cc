@@ -12,6 +12,7 @@ constexpr Nanos kRelayBreak = 250 * kMillisecond;
 constexpr Nanos kLeastSample = 200 * kMillisecond;
 constexpr Nanos kFullDiskShunned = 60 * kSecond;
 constexpr Nanos kSmoothing = 2 * kSecond;
+constexpr double kBusyPps = 500;
 
 bool names_chains(const Roster::Entry& entry) {
   return !entry.unreached.empty() || !entry.gone_back.empty() || !entry.caught_up.empty();
@@ -81,6 +82,20 @@ void Roster::count(const pb::NodeReport::ChainLoad& load, size_t reporter, Nanos
   rate.reporter = reporter;
   rate.packets = load.packets();
   rate.counted_at = now;
+}
+
+void Roster::tell_rates(pb::Heartbeats& answer) const {
+  answer.set_tells_rates(true);
+  for (const auto& [chain, rate] : rates_) {
+    if (rate.pps > kBusyPps)
+      (*answer.mutable_busy_chains())[chain] = static_cast<uint32_t>(std::min<double>(rate.pps, UINT32_MAX));
+  }
+}
+
+void Roster::hear_rates(const pb::Heartbeats& answer) {
+  if (!answer.tells_rates()) return;
+  for (auto& [chain, rate] : rates_) rate.pps = std::min(rate.pps, kBusyPps);
+  for (const auto& [chain, pps] : answer.busy_chains()) rates_[chain].pps = pps;
 }
 
 void Roster::forget_all_but(const ClusterState& state) {

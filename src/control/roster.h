@@ -96,6 +96,11 @@ class Roster {
     return found == rates_.end() ? 0 : found->second.pps;
   }
 
+  // A leader that is lost with a zone would leave the next no rates for that zone's chains, which it must
+  // then share out. So followers hear of the few chains that carry most packets.
+  void tell_rates(pb::Heartbeats& answer) const;
+  void hear_rates(const pb::Heartbeats& answer);
+
  private:
   struct Rate {
     size_t reporter = 0;  // A hash of its name.

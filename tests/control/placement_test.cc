@@ -52,6 +52,18 @@ TEST(Placement, BusyVerifiersChainsGoToSeveralHeirsAndAQuietOnesToOne) {
   }
 }
 
+TEST(Placement, N1745_ANewLeaderKnowsHowBusyALostVerifiersChainsWere) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    Started fleet({.servers = 24, .pooled_verifiers = 4}, 24, seed);
+    for (ChainId id = 1; id <= 24; ++id) fleet.set_pps(id, 60'000);
+    fleet.world().run_for(12 * kSecond);
+    fleet.process(fleet.leader()).power_off();
+    fleet.process("verifier-0").power_off();
+    ASSERT_LT(fleet.time_until([&] { return fleet.chains_on("verifier-0") == 0; }, 10 * kSecond), kForever);
+    for (int i = 1; i < 4; ++i) EXPECT_EQ(fleet.chains_on(fmt::format("verifier-{}", i)), 8) << seed;
+  }
+}
+
 TEST(Placement, PausedVerifierLearnsThatItsChainsHaveGone) {
   Started fleet({}, 9);
   fleet.process("verifier-0").pause();
