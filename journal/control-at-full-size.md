@@ -60,3 +60,28 @@ One more run of each. This time the VM's cores waited for their host, for 175 s 
 So the longer hold has no measured gain, and our guess that heartbeats were the main cost is unproved: one thread stayed full while the others eased.
 The next step is a profile of group 0's leader at that size. Our suspects are the controller's passes over all verifiers, ten times a second, and that it sends each chain twice to each of 66 ledger nodes.
 The 42 moves are not traced. We suspect that the allowance for a crowd of suspects shrinks as the dead are emptied, while a few live ones are still looking for a replica.
+
+## Where the leader's time went
+
+The shared machine could not hold 25,000 agents. So a trial program built that state, with 160,000 chains that have points in the kernel, and timed each part of the leader's work on one loaded core. These are single runs.
+
+| Work | Before | After | By |
+|---|---|---|---|
+| Finding silent verifiers, ten times a second | 5.5 ms | 1.1 ms | A verifier is looked at only when it could first be overdue. |
+| Whether verifiers are arriving, as often | 4.8 ms | 0 | The roster keeps the last eight arrivals. |
+| Lists gone back, and chains caught up | 5.3 and 7.6 ms | 0.1 and 0 | The roster lists the few that have any. |
+| Planning replicas, twice a second | 27 ms | 2.6 ms | A node that is fuller than the best so far is passed over. |
+| The balancer's longest turn | 198 ms | 21 ms | A pass takes 4,000 chains at a time. |
+| Telling 66 ledger nodes of all chains | 26 s | 11 s | Assignments are packed. |
+| A whole `status` | 900 ms in one turn | Not timed | 2,000 nodes a turn |
+| Applying the chains, with the index of places | 20 s | 20 s | Its profile is flat. |
+
+So our guess about heartbeats was mostly wrong. The controller's passes took 27% of the thread, and one `status` outlasted an election's timeout. The bench itself asks for that.
+
+Three more changes were not measured apart. A tap that is saving its news waits up to 50 ms before it syncs again, which spares one of its two syncs. A leader of over 8,000 servers sends its callers to the followers.
+A change of ports wakes no ledger node and no verifier; each node had made a sync for each.
+
+**The warning never came in time.** A leader asks its followers for patience before it applies many bytes. But a real runtime writes to its sockets only between callbacks, and the warning and the work shared one. The simulator sends at once, so no test saw it.
+
+**The 42 moves** were not from live verifiers at all. With 2,400 servers there were 54, and the log shows that spares shed them. The zone had taken the leader, and the next knew no rates for that zone's chains, so it piled them on the first spares in the circle.
+Followers now hear every 3 s of the chains over 500 packets/s. The allowance that shrinks was real too, in the simulator, and now leaves the last of a crowd 3 s.

@@ -18,7 +18,13 @@ nearly every verifier has a quiet chain, so all reports would be urgent just whe
 A second developer (a model) cut the longest gap between reports from 0.6 s to 0.15 s. The chain still read as behind, and the busy leader got 415 reports where it usually gets 200.
 That was undone. So the gap is not the only cause: the waits of 140 ms on that thread use up the 0.47 s too.
 
-**Test.** `Lagging.AnotherTenantsNewChainDoesNotHoldUpTheFeed`; it now binds the list to its tenant, as a ledger node's gate does.
-`BusyLedger.Open_K93_AQuietChainStaysCurrentWhileOthersKeepTheThreadBusy` shows the first way, and is expected to fail.
+A third mended the first way with three changes. A verifier times its reports, and sends one early, whatever gap the leader asks for, if three such waits would use up a chain's slack and the report can still save it.
+That adds reports only while waits are 70 to 150 ms. A gateway dates a poll's answer by the leader's clock, and not by when it asked. A leader answers a poll after the reports that came with it.
+With two waits in place of three, a hopeless chain sent 273 reports where 200 are usual.
+
+It stays open for the second way, which has no test and was not tried.
+
+**Tests.** `Lagging.AnotherTenantsNewChainDoesNotHoldUpTheFeed`; it now binds the list to its tenant, as a ledger node's gate does.
+`BusyLedger.K93_AQuietChainStaysCurrentWhileOthersKeepTheThreadBusy` shows the first way.
 
 **Cost.** None.

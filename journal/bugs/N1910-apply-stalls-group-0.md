@@ -1,6 +1,6 @@
 # N1910: an `apply` that touches many busy taps in the kernel costs group 0 its leader
 
-Status: open
+Status: fixed
 Class: LATE
 
 **Found by.** A developer (a model), who started the full fleet's control hosts on one machine. Nobody else has checked the class.
@@ -9,9 +9,9 @@ Class: LATE
 repeated the command whenever it failed. Gateways refused the operator meanwhile. The machine was loaded, and no verdicts were being saved.
 
 **Cause.** `Watchers`, in src/control/chain_rules.cc, parses every point of every chain at the command's taps, three times, on the Raft thread. It had 42% of the replicas' samples.
-`ClusterState` should index all places and tunnels, as it does the plain ones. `bench crowd` misses it because its chains have no points.
+The leader's warning to its followers also left only after that work, since a real runtime writes between callbacks.
 
-**Until then,** apply chains a few servers at a time, as the lab now does.
+**Fix.** `WatchIndex` finds the chains at a place, and only those are parsed. The work waits one callback after the warning.
+`bench crowd` now has points. With `--servers 1500 --chains 20000 --agents-only` on a loaded machine, group 0 stopped answering before the fix.
 
-**Test.** None can show it in CI. The leader is lost only if one command takes longer than an election's timeout, which turns on the machine's speed. In the simulator a command takes no time.
-To see it, take the sort out of `add_remaining_chains`, and start only the control hosts of [the full plan](../fleet-rehearsal.md#sizing-the-full-run).
+**Tests.** `WatchIndex.N1910_FindsJustTheChainsThatASearchOfAllWould` and `BusyHost.N1910_WarnsItsFollowersInAnEarlierCallbackThanItApplies`.

@@ -1,0 +1,18 @@
+# P27: draining thousands of chains after new keys skips their backlogs
+
+Status: open
+Class: LATE
+
+**Found by.** A developer (a model), in a trial of ee3e5331. Its figures are not our runs.
+
+**How it showed.** One verifier had 8,000 quiet chains. Every key was renewed, and 20 s later the verifier was drained. It was over 5 s behind for 20 to 25 s, and skipped 3 to 12 backlogs.
+
+**Cause.** For 40 s after a new key every run must be fetched, and a slow chain saves a checkpoint only every 20 s. So the heir asks again about all of that time, for all chains at once.
+
+**Our runs,** on four cores of a loaded machine. With 4,000 chains the heir asked 88,000 questions, and was over 5 s behind for 5 s. It skipped nothing, and told all 275 drops, but only 76% of the packets read clean.
+With 8,000, the verifier was twice over 5 s behind before the drain, so the trial did not reach it.
+
+**Options, none built.** To pace the drain by chains would split a pair for many seconds, and its quiet chains would lose their carrier. More checkpoints during the overlap would shorten the replay, but add work just when the verifier has none to spare.
+A checkpoint that is saved only when a drain begins has neither fault, and needs the verifier to hear of its drain before the move.
+
+**Test.** None. It turns on the real time that thousands of replays take.
