@@ -10,6 +10,20 @@ namespace {
 // Ages are whole milliseconds, and are measured on clocks that drift.
 constexpr Nanos kAgeError = 25 * kMillisecond;
 
+// With one clock left, a new owner cannot rule out a standstill until it has read the taps (N3381). This is
+// the end of the last gap in which all taps but one did restart, each being on a machine of its own.
+Nanos doubted_until(const lab::History& history, size_t taps, const std::vector<Verdict>& verdicts) {
+  Nanos until = kLongAgo;
+  for (const Verdict& gap : verdicts) {
+    if (gap.flow != kStrayFlow || gap.reason != Reason::kTapBlind) continue;
+    const size_t restarted = std::ranges::count_if(history.blind_until, [&](const auto& tap) {
+      return gap.first_time < tap.second && tap.second <= gap.last_time;
+    });
+    if (restarted + 1 >= taps) until = std::max(until, gap.last_time);
+  }
+  return until;
+}
+
 }  // namespace
 
 void Record::show(uint64_t seen, uint64_t sequence, const Verdict& verdict) {
@@ -54,6 +68,8 @@ void Record::check(const Calm& calm) {
   lab::History history = chain_.path.history();
   // A tap that has left the path may hold packets that no log shows, for as long as it does not answer.
   if (chain_.may_lose_a_function) history.last_blindness = std::max(history.last_blindness, calm.from);
+  const Nanos doubted = doubted_until(history, chain_.path.places(), steady.verdicts);
+  history.last_blindness = std::max(history.last_blindness, std::min(doubted, calm.from));
   const lab::Audit audit = lab::audit(history, steady);
   for (const std::string& wrong : audit.wrong) report_.violate("{}: {}", name(), wrong);
   for (const std::string_view kind : audit.kinds_of_wrong) report_.kinds.emplace(kind);
