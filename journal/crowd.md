@@ -39,3 +39,10 @@ Both are [traced and mended](bugs/N1540-crowd-stays-behind.md).
 **A planted loss.** We put every ledger's files back to a copy that was 4 s old, in a run of 1,200 verdicts a second. The bench counted 4,782 lost, and exited 1.
 
 The runs at full size are in [control-at-full-size.md](control-at-full-size.md).
+
+## Ports
+
+The chains now have points in the kernel, and workers put and delete ports through the gateways. After each confirmed change a worker checks the rows that the chain's taps hold.
+With 2,400 servers, 200 changes a second left 100% of verdicts within 2 s in two runs, and a change took 158 and 201 ms at p99. The points also made N1910 show at once.
+
+6,000 servers do not fit in 12 cores of a loaded machine. That run took 78 s to add its chains, saved 227,000 verdicts a second, and was current 6.5 and 3.4 s after its first two faults. We stopped it at 290 s, before it gave its share of timely verdicts.

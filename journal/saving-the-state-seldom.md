@@ -45,7 +45,13 @@ A chain is also found by a hash and prefetched, and a patch copies its old bytes
 
 ## What each step gained
 
-RESULTS
+These are single runs on different cores, so only the bytes compare well.
+
+| | Written, MB/s | For a verdict, on all replicas | RocksDB's writes, of the samples | Cores |
+|---|---|---|---|---|
+| Before, with no ports | 86 | 900 bytes | 31% | 4.5, on 16 shared, with 95.2% of verdicts within 2 s |
+| Saving seldom, and 200 port changes a second | 31 | 320 | 10% | 5.6, on 12, with 100% |
+| And fewer batches | 32 | 330 | 9% | 4.3, on 8, with 100% |
 
 ## What failed
 

@@ -7,6 +7,8 @@ Class: LATE
 
 **How it showed.** With 25,000 servers, adding 160,000 chains was not done in 130 s in one run, and cost group 0 its leader in another. With 6,000, a lost zone took 293 and then 42 chains from live verifiers. No verdict was lost.
 
-**Cause.** Not traced. See [the runs](../control-at-full-size.md).
+**Causes,** [traced and mended](../control-at-full-size.md#where-the-leaders-time-went). Passes over all verifiers took a quarter of the leader's thread, and one `status` took 0.9 s. The moves were spares shedding chains whose rates a new leader had not known.
 
-**Test.** None can show it in CI. Both parts turn on the real time that group 0's thread needs for so many chains, which the simulator does not count. With the cause untraced, a smaller test would only check a guess.
+It stays open until a run at that size shows it: `bench crowd --servers 25000 --chains 160000 --agents-only --faults tenth`. Each `apply` waits for its taps, so one batch at a time may still need over 60 s. `--applies 4` sends several.
+
+**Tests.** `Placement.N1745_*` and `Silence.N1745_*` show the moves. None can show the time in CI.
