@@ -53,6 +53,8 @@ These are single runs on different cores, so only the bytes compare well.
 | Saving seldom, and 200 port changes a second | 31 | 320 | 10% | 5.6, on 12, with 100% |
 | And fewer batches | 32 | 330 | 9% | 4.3, on 8, with 100% |
 
+With 900 servers on four cores, in turn and once each, the three took 2.37, 2.06 and 2.06 cores, and wrote 14.5, 9.2 and 9.3 MB/s. No memtable was flushed in so short a run. So the first step spares about 13% of the CPU, and the second showed no gain there.
+
 ## What failed
 
 **A leaner OpenSSL.** Handshakes lead the profile whenever a fleet starts or a zone fails. We guessed that OpenSSL 3.0's search of its decoders was most of one, and wrapped the default provider to show only the algorithms that nodes use.

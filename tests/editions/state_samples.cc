@@ -61,6 +61,7 @@ std::string lines_of_rows(const raft::View& rows) {
 std::string apply_logged(raft::StateMachine& machine, raft::Store& store, const std::string& command) {
   raft::Batch changes;
   const Result<std::string> answer = machine.apply(command, changes);
+  machine.add_rows_left_out(changes);
   std::ignore = store.write(changes);
   return line_of("command", command) + line_of("answer", answer ? *answer : answer.error().message);
 }
