@@ -78,8 +78,10 @@ The shared machine could not hold 25,000 agents. So a trial program built that s
 
 So our guess about heartbeats was mostly wrong. The controller's passes took 27% of the thread, and one `status` outlasted an election's timeout. The bench itself asks for that.
 
-Three more changes were not measured apart. A tap that is saving its news waits up to 50 ms before it syncs again, which spares one of its two syncs. A leader of over 8,000 servers sends its callers to the followers.
+Two more changes were not measured apart. A leader of over 8,000 servers sends its callers to the followers.
 A change of ports wakes no ledger node and no verifier; each node had made a sync for each.
+
+**Undone:** a tap that was saving its news waited up to 50 ms before it synced again, to spare one of its two syncs. One simulated upgrade then covered 98.6% and not 100%, with `timing_noise` at its finish. We did not trace why.
 
 **The warning never came in time.** A leader asks its followers for patience before it applies many bytes. But a real runtime writes to its sockets only between callbacks, and the warning and the work shared one. The simulator sends at once, so no test saw it.
 

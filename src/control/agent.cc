@@ -22,8 +22,7 @@ Agent::Agent(Runtime& runtime, pb::NodeSpec self, Ways ways, AgentHooks hooks)
       hooks_(std::move(hooks)),
       life_(is_tap(self_.role()) ? runtime.random() | 1 : 0),
       uplink_(runtime, self_, std::move(ways), directory_,
-              {std::bind_front(&Agent::request, this), std::bind_front(&Agent::on_update, this),
-               [this] { return is_tap(self_.role()) && saved_.has_value(); }}) {
+              {std::bind_front(&Agent::request, this), std::bind_front(&Agent::on_update, this)}) {
   if (self_.role() != pb::NodeSpec::VERIFIER) return;
   runtime_.serve(kProbe, [](const std::string&, const Runtime::Reply& reply) { reply(std::string()); });
 }
