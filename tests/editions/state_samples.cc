@@ -9,6 +9,7 @@
 #include "control/news.h"
 #include "control/seed.h"
 #include "control/token.h"
+#include "join.pb.h"
 #include "lab/fleet/fleet.h"
 #include "lab/rig/rig.h"
 #include "lab/traffic/packet_builder.h"
@@ -128,7 +129,7 @@ std::string sample_fields(Edition edition) {
   for (const Descriptor* one :
        {pb::Chain::descriptor(), pb::ControlCommand::descriptor(), pb::AccessKey::descriptor(),
         pb::PushChange::descriptor(), pb::LedgerCommand::descriptor(), raft::pb::Entry::descriptor(),
-        pb::SurveyRequest::descriptor(), pb::ExplainRequest::descriptor()}) {
+        pb::SurveyRequest::descriptor(), pb::ExplainRequest::descriptor(), pb::Welcome::descriptor()}) {
     const FileDescriptor& file = *one->file();
     list_enums(file, text);
     for (int i = 0; i < file.message_type_count(); ++i) list_fields(*file.message_type(i), edition, text);
