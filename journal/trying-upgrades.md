@@ -41,6 +41,8 @@ What the pages lacked, and now say:
 | The finish, a new key, allowing `reject`, a killed ledger machine and reloads at once | 595 | 52, around the two changes of `reject`, which the manual says have that cost |
 | Four restores after the finish: the earlier backup with either release, the later one, and the earlier one followed by a roll-back | 8,295 | 2,383, while the restores and N6453 lasted |
 | Three random runs of 130 s: 68 rounds of reloads and roll-backs, with cuts, kills, pauses and new keys, and a finish | 20,170 | 0 |
+| Three more, of 76 rounds, which also change `max_delay`, `flows` and `carries` | 22,062 | 0 |
+| A release whose taps die at once is rolled back after 15 s; then a second reload comes during a slow one | 2,466 | 0 |
 
 Every other deed was told once. Two runs had about 20 s of only `intact` blocks while a tap was cut off. In one the tap lacked the new key, as the manual says. In the other the tagger had just been reloaded, and read `timing_noise` until it was in touch again. We guess that it needs its verifier's reports to lengthen its holds, and did not check.
 
