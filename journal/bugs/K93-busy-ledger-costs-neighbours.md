@@ -21,6 +21,7 @@ That was undone. So the gap is not the only cause: the waits of 140 ms on that t
 A third mended the first way with three changes. A verifier times its reports, and sends one early, whatever gap the leader asks for, if three such waits would use up a chain's slack and the report can still save it.
 That adds reports only while waits are 70 to 150 ms. A gateway dates a poll's answer by the leader's clock, and not by when it asked. A leader answers a poll after the reports that came with it.
 With two waits in place of three, a hopeless chain sent 273 reports where 200 are usual.
+The dating was taken out again, since it called stale data current ([N6601](N6601-leaders-clock-dates-polls.md)). The test passes without it.
 
 It stays open for the second way, which has no test and was not tried.
 

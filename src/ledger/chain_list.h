@@ -89,7 +89,8 @@ class ChainList {
 
   void save(raft::Batch& changes);
 
-  // Also erases the step rows, which may hold copies of verdicts that have expired.
+  // Also erases the step rows, which may hold copies of verdicts that have expired. Replicas differ in which
+  // of them they have, and a tick's budget counts rows, so it erases every slot.
   void save_alone(raft::Batch& changes);
 
  private:
@@ -107,7 +108,6 @@ class ChainList {
   std::string new_zones_;  // Of the pages that this command has sealed.
   FlowIndexer indexer_;
   uint64_t saved_appends_;  // Those that the store includes.
-  bool has_step_rows_ = false;
 };
 
 }  // namespace cw::ledger

@@ -189,6 +189,13 @@ bool has_rows(ChainId chain, Table table, Rows& rows) {
   return found;
 }
 
+void erase_rows(ChainId chain, Table table, Transaction& transaction) {
+  transaction.rows.scan(RowKey(table, chain), RowKey(table, chain).end(), [&](std::string_view key, auto) {
+    transaction.changes.erase(key);
+    return true;
+  });
+}
+
 // A window's row goes last of all that its verdicts had.
 bool is_empty(const ChainList& chain, Rows& rows) {
   const pb::ChainHead& head = chain.head();
@@ -212,14 +219,15 @@ bool end_lists(Chains& chains, const pb::LedgerCommand::Tick& tick, Transaction&
     if (chain == chains.end() || !chain->second.head().erased()) continue;
     chains.erase(chain);
     transaction.changes.erase(RowKey(Table::kHead) / id);
-    for (const Table table : {Table::kStep, Table::kCheckpoint, Table::kTimes}) {
-      transaction.rows.scan(RowKey(table, id), RowKey(table, id).end(), [&](std::string_view key, auto) {
-        transaction.changes.erase(key);
-        return true;
-      });
-    }
+    for (const Table table : {Table::kCheckpoint, Table::kTimes}) erase_rows(id, table, transaction);
   }
   return transaction.changes.changes().size() > changes_before;
+}
+
+void erase_freed_steps(const Chains& chains, const pb::LedgerCommand::Tick& tick, Transaction& transaction) {
+  for (const ChainId id : tick.freed()) {
+    if (!chains.contains(id)) erase_rows(id, Table::kStep, transaction);
+  }
 }
 
 bool expire(Chains& chains, const pb::LedgerCommand::Tick& tick, Transaction& transaction) {

@@ -18,4 +18,7 @@ bool expire(Chains& chains, const pb::LedgerCommand::Tick& tick, Transaction& tr
 // Returns whether it did anything, since more may then be waiting.
 bool end_lists(Chains& chains, const pb::LedgerCommand::Tick& tick, Transaction& transaction);
 
+// Replicas differ in their step rows, so these go last in a tick, where they cost its budget nothing.
+void erase_freed_steps(const Chains& chains, const pb::LedgerCommand::Tick& tick, Transaction& transaction);
+
 }  // namespace cw::ledger

@@ -331,7 +331,9 @@ bool Machine::tick(const pb::LedgerCommand::Tick& tick, Transaction& transaction
   withdrawals_.add(tick.withdrawn(), transaction.changes);
   meta_.set_orders(std::max(meta_.orders(), tick.orders()));
   const bool ended = end_lists(chains_, tick, transaction);
-  return expire(chains_, tick, transaction) || ended;
+  const bool more = expire(chains_, tick, transaction);
+  erase_freed_steps(chains_, tick, transaction);
+  return more || ended;
 }
 
 Status Machine::claim(const pb::LedgerCommand& command, const Write& write, Transaction& transaction) {

@@ -110,6 +110,65 @@ TEST(Steps, OfAnEarlierReleaseBringTheStoredHeadUpToDate) {
   }
 }
 
+// One replica ran the earlier release for longer, and so has step rows.
+TEST(Steps, N6600_ThatOnlyOneReplicaHasChangeNothingThatATickDoes) {
+  constexpr ChainId kChains = 300;
+  constexpr Nanos kRetention = 3 * kLongestTick;
+  Ledger early((Layout()));
+  Ledger late((Layout()));
+  for (ChainId id = 1; id <= kChains; ++id) {
+    for (Ledger* ledger : {&early, &late}) ledger->append({clean(kPoolFlow, 0)}, id);
+    early.append({clean(kPoolFlow, 1)}, id);
+    late.append_as_step(clean(kPoolFlow, 1), id);
+  }
+  for (Ledger* ledger : {&early, &late}) ledger->tick(0, 0);  // It saves the header.
+  late.machine().reload();
+  pb::LedgerCommand command;
+  command.set_format(kFormat);
+  command.mutable_tick()->set_elapsed(kLongestTick);
+  command.mutable_tick()->set_retention(kRetention);
+  for (int tick = 0; tick < 20; ++tick) {
+    ASSERT_EQ(early.apply(command).more_to_expire(), late.apply(command).more_to_expire()) << tick;
+    for (ChainId id = 1; id <= kChains; ++id) {
+      ASSERT_EQ(early.machine().chain(id).head().oldest_sequence(),
+                late.machine().chain(id).head().oldest_sequence())
+          << "chain " << id << " at tick " << tick;
+    }
+  }
+  EXPECT_EQ(late.machine().chain(kChains).head().oldest_sequence(), 2);
+  EXPECT_TRUE(rows_of(early.store()) == rows_of(late.store()));
+}
+
+// An idle chain's marks left steps after its last verdict had expired.
+TEST(Steps, N6600_OfAFreedChainCostItsTickNothing) {
+  constexpr ChainId kFreed = 100;
+  constexpr ChainId kChains = 300;
+  Ledger early((Layout()));
+  Ledger late((Layout()));
+  pb::LedgerCommand command;
+  command.set_format(kFormat);
+  command.mutable_tick()->set_elapsed(kLongestTick);
+  command.mutable_tick()->set_retention(3 * kLongestTick);
+  for (ChainId id = 1; id <= kFreed; ++id) command.mutable_tick()->add_retired(id);
+  for (Ledger* ledger : {&early, &late}) {
+    for (ChainId id = 1; id <= kChains; ++id)
+      id <= kFreed ? ledger->append({}, id) : ledger->append({clean(kPoolFlow, 0)}, id);
+    while (!ledger->machine().chain(kFreed).head().erased()) ledger->apply(command);
+  }
+  raft::Batch steps;
+  for (ChainId id = 1; id <= kFreed; ++id) steps.put(RowKey(Table::kStep, id) / 1, "\1");
+  ASSERT_TRUE(late.store().write(steps));
+
+  command.mutable_tick()->mutable_freed()->Swap(command.mutable_tick()->mutable_retired());
+  command.mutable_tick()->set_retention(1);
+  for (Ledger* ledger : {&early, &late}) {
+    ASSERT_EQ(ledger->machine().chain(kChains).head().oldest_sequence(), 0);
+    ASSERT_TRUE(ledger->apply(command).more_to_expire());
+    ASSERT_EQ(ledger->machine().chain(kFreed + 1).head().oldest_sequence(), 1);
+  }
+  EXPECT_TRUE(rows_of(early.store()) == rows_of(late.store()));
+}
+
 TEST(Heads, AreWrittenOnceForAllAppendsSinceTheLastSave) {
   Ledger ledger((Layout()));
   for (const ChainId id : {kChain, kChain + 1}) ledger.append({clean(kPoolFlow, 0)}, id);

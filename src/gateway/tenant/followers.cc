@@ -4,18 +4,20 @@
 #include "gateway/tenant/lost_time.h"
 #include "gateway/tenant/params.h"
 #include "ledger/filter.h"
+#include "raft/tuning.h"
 
 namespace cw::node::tenant {
 namespace {
 
 constexpr Nanos kLookForGroupsEvery = 200 * kMillisecond;
 
-// A leader that is asked to confirm that it leads sends a message to every replica. That is needed only to
-// call a retired chain's list whole, and only now and then. One that is cut off stops answering by itself.
+// A leader that is asked to confirm that it leads sends a message to every replica. That is needed to call a
+// retired chain's list whole, but only now and then. One that is cut off stops answering by itself.
 constexpr uint64_t kConfirmEvery = 4;
 
-constexpr Nanos kDriftDivisor =
-    500;  // Two monotonic clocks differ in rate by less than one part in this many.
+// After a slower answer, the next poll is confirmed too. A leader whose machine stood still does not know for
+// how long, and may have been deposed meanwhile.
+constexpr Nanos kPromptAnswer = raft::kLoyaltyTicks * raft::kTick;
 
 // A group's chains are polled in parts, so that reads do not wait, here or on the leader, for the news of
 // all.
@@ -218,7 +220,7 @@ Followers::Part Followers::next_part(Group& group, ChainId from) {
   }
   Part part;
   pb::PollQuery& query = part.query;
-  query.set_unconfirmed(true);
+  query.set_unconfirmed(group.is_prompt);
   query.set_session(group.session);
   query.set_previous(group.previous);
   query.set_first_chain(from);
@@ -247,17 +249,11 @@ void Followers::poll(uint32_t id, ChainId from) {
       id, ledger::kPoll, part->query, [=, this, &group](const auto& answer, Nanos asked_at) {
         const bool in_step = answer && is_whole(*answer);
         Runtime& runtime = ledger_.runtime();
+        group.is_prompt = in_step && runtime.now() - asked_at < kPromptAnswer;
         if (!answer || group.confirming) note_silence(*part, !answer);
-        if (in_step) {
-          // A session is with one leader, so its clock shows how long the poll waited for its thread.
-          const Nanos passed = group.previous == 0 ? 0 : answer->now() - group.previous;
-          group.previous_here =
-              std::clamp(group.previous_here + passed - passed / kDriftDivisor, asked_at, runtime.now());
-          group.previous = answer->now();
-          deliver(*part, *answer, asked_at, group.previous_here);
-        } else {
-          group.session = 0;
-        }
+        if (in_step) deliver(*part, *answer, asked_at);
+        if (in_step) group.previous = answer->now();
+        if (!in_step) group.session = 0;
         if (answer && answer->lost() && part->query.previous() != 0) return poll(id, from);
         if (part->query.end_chain() != 0) return poll(id, part->query.end_chain());
         const Nanos next = group.round_began - group.round_began % kPollEvery + kPollEvery;
@@ -272,7 +268,7 @@ void Followers::note_silence(const Part& part, bool silent) {
   }
 }
 
-void Followers::deliver(const Part& part, const pb::PollAnswer& answer, Nanos asked_at, Nanos given_at) {
+void Followers::deliver(const Part& part, const pb::PollAnswer& answer, Nanos asked_at) {
   auto slice = answer.slices().begin();
   int listed = 0;
   ChainId last_listed = 0;
@@ -287,9 +283,8 @@ void Followers::deliver(const Part& part, const pb::PollAnswer& answer, Nanos as
     }
     // Only a confirmed leader's list of a retired chain is known to be whole.
     const ledger::Age age = feed->watch.age(answer);
-    Nanos complete_at = ledger::moment_of(age, given_at);
-    if (!part.query.unconfirmed())
-      complete_at = std::max(complete_at, ledger_.complete_at(id, age, asked_at));
+    const Nanos complete_at =
+        part.query.unconfirmed() ? ledger::moment_of(age, asked_at) : ledger_.complete_at(id, age, asked_at);
     for (const Follower& follower : feed->followers) {
       // One that is ahead has just read for itself, or has a cursor that the read refuses.
       if (follower.place->next != feed->watch.next) catch_up(follower);

@@ -81,8 +81,8 @@ class Followers {
     Nanos round_began = 0;
     bool confirming = false;       // In the present round.
     uint64_t session = 0;          // 0 until the next poll opens one.
-    Nanos previous = 0;            // When the leader gave its last answer, on its own clock,
-    Nanos previous_here = 0;       // and the earliest that this can have been on ours.
+    Nanos previous = 0;            // When the leader gave its last answer, on its own clock.
+    bool is_prompt = false;        // The last poll was answered too soon for an election to fit in.
     std::vector<ChainId> dropped;  // Since the last poll.
   };
   struct Part {
@@ -96,7 +96,7 @@ class Followers {
   void poll(uint32_t group, ChainId from);
   Part next_part(Group& group, ChainId from);
   static void note_silence(const Part& part, bool silent);
-  void deliver(const Part& part, const pb::PollAnswer& answer, Nanos asked_at, Nanos given_at);
+  void deliver(const Part& part, const pb::PollAnswer& answer, Nanos asked_at);
   void catch_up(const Follower& follower);
   void read_lagging(const std::shared_ptr<VerdictStream>& stream);
 

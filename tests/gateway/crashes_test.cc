@@ -1,0 +1,277 @@
+// Verdict groups keep changes in memory for seconds. Here they meet faults while verdicts are written, read,
+// copied and expired.
+
+#include <gtest/gtest-spi.h>
+
+#include "gateway/tenant/limits.h"
+#include "raft/saved_state.h"
+#include "tests/gateway/fixture.h"
+
+namespace cw::node::test {
+namespace {
+
+// Writes a verdict of "web" now and then, and notes when each was made. Its checkpoints fill the log, so that
+// it is trimmed.
+class SteadyWriter {
+ public:
+  explicit SteadyWriter(Cluster& cluster) : cluster_(cluster), process_(cluster.verifier()) {
+    cluster.complete_at[Cluster::kWeb] = [this](Nanos now) { return saved < made_at.size() ? began_ : now; };
+    cluster.claim(Cluster::kWeb);
+    process_.after(0, [this] { write(); });
+  }
+
+  std::vector<Nanos> made_at;  // In the world's time.
+  size_t saved = 0;
+  bool stopped = false;
+
+ private:
+  void write() {
+    if (stopped) return;
+    const uint64_t block = made_at.size();
+    made_at.push_back(cluster_.world.now());
+    began_ = process_.now();
+    const Verdict verdict = block % 5 == 0 ? tampered(kPoolFlow, block) : clean(kPoolFlow, block);
+    const std::string checkpoint(8'000, static_cast<char>('a' + block % 2));
+    cluster_.sink().append({Cluster::kWeb, 1, block, {verdict}, std::to_string(block), checkpoint},
+                           [this](const Status& status) {
+                             ASSERT_TRUE(status) << status.error().message;
+                             ++saved;
+                             process_.after(30 * kMillisecond, [this] { write(); });
+                           });
+  }
+
+  Cluster& cluster_;
+  sim::Process& process_;
+  Nanos began_ = 0;
+};
+
+// A stream of "web", each of whose lines is held against what the writer has made.
+class CheckedReader {
+ public:
+  CheckedReader(Cluster& cluster, const SteadyWriter& writer)
+      : stream_(cluster.send("/v1/chains/web/verdicts?follow=true&cursor=1.0")) {
+    stream_->on_line = [this, &cluster, &writer](const Json& line) {
+      if (line.contains("block")) {
+        EXPECT_EQ(line["block"], line["sequence"]);
+        EXPECT_EQ(line["sequence"], shown++);
+        return;
+      }
+      const Json& freshness = line.at("status").at("freshness");
+      if (freshness["age_ms"].is_null() || shown >= writer.made_at.size()) return;
+      const Nanos true_age = cluster.world.now() - writer.made_at[shown];
+      most_understated =
+          std::max(most_understated, true_age - freshness["age_ms"].get<Nanos>() * kMillisecond);
+      if (freshness["behind"] == false) oldest_called_current = std::max(oldest_called_current, true_age);
+    };
+  }
+
+  size_t shown = 0;
+  Nanos most_understated = 0;
+  Nanos oldest_called_current = 0;
+
+ private:
+  std::shared_ptr<Exchange> stream_;
+};
+
+class CrashingLedger : public testing::TestWithParam<uint64_t>, public Cluster {
+ protected:
+  CrashingLedger() : Cluster(GetParam()), dice_(GetParam()), operator_(world.add("operator:1")) {
+    client_.set_members(1, directory.directory().group_addresses(1));
+  }
+
+  void for_replicas(const std::function<void(sim::Process&)>& act) {
+    for (int i = 0; i < kReplicas; ++i) act(replica(i));
+  }
+
+  bool has_recovered() {
+    for (int i = 0; i < kReplicas; ++i) {
+      const auto status = replica(i).program<Replica>()->host.status(1);
+      if (!status || status->recovering) return false;
+    }
+    return leader(1) != nullptr;
+  }
+
+  void stage_fault(sim::Process& led) {
+    sim::Process& any = replica(dice_.below(kReplicas));
+    switch (dice_.below(7)) {
+      case 0:
+        return for_replicas(&sim::Process::kill);
+      case 1:
+        return for_replicas(&sim::Process::power_off);
+      case 2:
+        return for_replicas([](sim::Process& each) { each.disk().set_full(true); });
+      case 3:
+        return led.pause();
+      case 4:
+        return world.network().isolate(led.address());
+      case 5:  // It still hears the verifier and the gateways.
+        return for_replicas(
+            [&](sim::Process& each) { world.network().partition({led.address()}, {each.address()}); });
+      default:  // It gets a snapshot, and perhaps loses power with all the others in the middle of that.
+        any.kill();
+        any.disk().wipe();
+        any.start();
+        ASSERT_TRUE(any.program<Replica>()->host.join(1, {}));
+        ASSERT_TRUE(any.disk().sync());
+        world.run_for(dice_.between(0, 300 * kMillisecond));
+        if (dice_.below(2) == 0) for_replicas(&sim::Process::power_off);
+    }
+  }
+
+  void repair() {
+    world.network().heal();
+    for_replicas([](sim::Process& each) {
+      each.disk().set_full(false);
+      if (each.paused()) each.resume();
+      each.start();
+    });
+  }
+
+  // The end of the list in a backup that begins now.
+  uint64_t end_in_backup() {
+    raft::MemoryStore rows;
+    raft::pb::ChunkRequest request;
+    request.set_transfer(dice_.next());
+    for (bool last = false; !last; request.set_number(request.number() + 1)) {
+      std::optional<Result<raft::pb::Chunk>> chunk;
+      raft::call<raft::pb::Chunk>(client_, 1, raft::kCopyMethod, request,
+                                  [&](Result<raft::pb::Chunk> given) { chunk = std::move(given); });
+      world.run_until([&] { return chunk.has_value(); }, 10 * kSecond);
+      if (!chunk || !*chunk) return 0;
+      raft::Batch batch;
+      for (const raft::pb::Row& row : (*chunk)->rows()) batch.put(row.key(), row.value());
+      EXPECT_TRUE(rows.write(batch));
+      last = (*chunk)->last();
+    }
+    return ledger::Machine(rows).chain(kWeb).next_sequence();
+  }
+
+  std::pair<raft::Index, std::map<std::string, std::string>> saved_on(int index) {
+    raft::SavedState state(replica(index).disk(), 1);
+    EXPECT_TRUE(state.load());
+    return {state.applied(), rows_of(state.view())};
+  }
+
+  sim::Dice dice_;
+  sim::Process& operator_;
+  raft::GroupClient client_{operator_};
+};
+
+TEST_P(CrashingLedger, KeepsAllThatWasShownAndNeverUnderstatesAnAge) {
+  SteadyWriter writer(*this);
+  const CheckedReader reader(*this, writer);
+  for (int round = 0; round < 12; ++round) {
+    retention = dice_.below(3) == 0 ? 0 : (20 + round) * kSecond;
+    world.run_for(dice_.between(0, 6 * kSecond));
+    const size_t saved = writer.saved;
+    if (dice_.below(3) == 0) {
+      ASSERT_GE(end_in_backup(), saved) << round;
+    }
+    ASSERT_NE(leader(1), nullptr);
+    stage_fault(*leader(1));
+    world.run_for(dice_.between(0, 4 * kSecond));
+    repair();
+    const size_t before = writer.saved;
+    ASSERT_TRUE(world.run_until([&] { return has_recovered() && writer.saved > before + 1; }, 30 * kSecond));
+  }
+  writer.stopped = true;
+  world.run_for(3 * kSecond);
+  EXPECT_EQ(reader.shown, writer.made_at.size());
+  EXPECT_LE(reader.most_understated, 2 * kMillisecond);
+
+  const Json kept = get("/v1/chains/web/verdicts?last=1000")->body["verdicts"];
+  ASSERT_FALSE(kept.empty());
+  for (size_t i = 0; i < kept.size(); ++i) ASSERT_EQ(kept[i]["block"], reader.shown - kept.size() + i);
+  const size_t expired = reader.shown - kept.size();
+  if (kept.size() < 1000 && expired > 0) {
+    EXPECT_LT(writer.made_at[expired - 1], world.now() - 20 * kSecond);
+  }
+
+  for (int tries = 0; tries < 10 && saved_on(0).first != saved_on(kReplicas - 1).first; ++tries)
+    world.run_for(kSecond);
+  for (int i = 1; i < kReplicas; ++i) EXPECT_TRUE(saved_on(i) == saved_on(0)) << i;
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CrashingLedger, testing::Range<uint64_t>(1, 21));
+
+class StrandedGateway : public testing::TestWithParam<Nanos>, public Cluster {};
+
+// The leader's machine was paused, and its clock does not know. The others have gone on without it.
+TEST_P(StrandedGateway, N6602_TakesNoAgeFromADeposedLeaderThatHasJustWoken) {
+  const SteadyWriter writer(*this);
+  const CheckedReader reader(*this, writer);
+  world.run_for(2 * kSecond);
+  sim::Process& stranded = *leader(1);
+  std::vector<std::string> others{verifier().address()};
+  for (int i = 0; i < kReplicas; ++i) {
+    if (&replica(i) != &stranded) others.push_back(replica(i).address());
+  }
+  world.network().partition({stranded.address(), gateway(0).address()}, others);
+  stranded.pause();
+  world.run_for(GetParam());
+  stranded.lose_time(GetParam());
+  stranded.resume();
+  world.run_for(4 * kSecond);
+  ASSERT_GT(writer.saved, reader.shown + 50);
+  EXPECT_LE(reader.most_understated, tenant::kPollEvery);  // It may have stopped just before a poll.
+}
+
+INSTANTIATE_TEST_SUITE_P(Pauses, StrandedGateway,
+                         testing::Values(700 * kMillisecond, 1400 * kMillisecond, 5 * kSecond));
+
+TEST(StillLedger, Open_N6603_UnderstatesNoAgeWhenAllItsReplicasWakeTogether) {
+  constexpr Nanos kStandstill = 5 * kSecond;
+  Cluster cluster;
+  const SteadyWriter writer(cluster);
+  const CheckedReader reader(cluster, writer);
+  cluster.world.run_for(2 * kSecond);
+  for (int i = 0; i < Cluster::kReplicas; ++i) cluster.replica(i).pause();
+  cluster.world.network().isolate(cluster.verifier().address());
+  cluster.world.run_for(kStandstill);
+  for (int i = 0; i < Cluster::kReplicas; ++i) {
+    cluster.replica(i).lose_time(kStandstill);
+    cluster.replica(i).resume();
+  }
+  cluster.world.run_for(4 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(reader.oldest_called_current, ledger::kBehindAfter), "");
+}
+
+// An answer that was slow to come back looks like one that a busy leader was slow to give.
+class SlowAnswers : public testing::Test, public Cluster {
+ protected:
+  SlowAnswers() {
+    world.network().filter = [this](const sim::Packet& packet) {
+      return packet.is_reply && packet.to == "gateway:0" ? delay_ : 0;
+    };
+    world.run_for(2 * kSecond);
+    delay_ = 1300 * kMillisecond;
+  }
+
+  Nanos delay_ = 0;
+  SteadyWriter writer_{*this};
+  CheckedReader reader_{*this, writer_};
+};
+
+TEST_F(SlowAnswers, N6601_AreNotCalledCurrentBecauseTheLeadersClockIsSlewed) {
+  leader(1)->set_drift(15'000);
+  world.run_for(120 * kSecond);
+  ASSERT_GT(reader_.shown, 1000);
+  EXPECT_LE(reader_.most_understated, 2 * kMillisecond);
+  EXPECT_LE(reader_.oldest_called_current, ledger::kBehindAfter + 2 * kMillisecond);
+}
+
+TEST_F(SlowAnswers, N6601_AreNotCalledCurrentLongAfterTheGatewaysClockStoodStill) {
+  world.run_for(5 * kSecond);
+  gateway(0).pause();
+  world.run_for(kSecond);
+  gateway(0).lose_time(kSecond);
+  gateway(0).resume();
+  world.run_for(5 * kSecond);
+  reader_.most_understated = reader_.oldest_called_current = 0;
+  world.run_for(20 * kSecond);
+  EXPECT_LE(reader_.most_understated, 2 * kMillisecond);
+  EXPECT_LE(reader_.oldest_called_current, ledger::kBehindAfter + 2 * kMillisecond);
+}
+
+}  // namespace
+}  // namespace cw::node::test
