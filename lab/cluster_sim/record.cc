@@ -95,7 +95,7 @@ void Record::count_coverage(const lab::MemoryLedger::Chain& shown, const lab::Au
   uint64_t& measured = report_.counts["packets_measured"] += audit.packets;
   for (size_t sequence = 0; sequence < shown.verdicts.size(); ++sequence) {
     const Verdict& verdict = shown.verdicts[sequence];
-    if (verdict.last_time > until) {
+    if (verdict.first_time > until) {
       measured -= verdict.packets;
     } else if (verdict.outcome != Outcome::kUnverifiable &&
                shown.saved_at[sequence] <= audit.left_chain[sequence] + 2 * kSecond) {

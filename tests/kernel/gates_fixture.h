@@ -274,6 +274,19 @@ class GatesTest : public InOwnNetwork, public testing::WithParamInterface<const 
     EXPECT_EQ(delivered, offered);
   }
 
+  // Sends a packet, and returns the longest time for which this thread could not run until that came.
+  Nanos longest_stop_until_last_arrives() {
+    Nanos longest = 0;
+    Nanos last = io::monotonic_now();
+    send();
+    wait_until([&] {
+      const Nanos now = io::monotonic_now();
+      longest = std::max(longest, now - std::exchange(last, now));
+      return read_at.contains(sent - 1);
+    });
+    return longest;
+  }
+
   // Under kLong. The chain has no later spell.
   void send_until_one_waits(const std::vector<ChainId>& chains = {1}) {
     const uint64_t before = stats().held;

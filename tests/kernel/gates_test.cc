@@ -348,6 +348,22 @@ TEST_P(SlowCpuGatesTest, N1686_AConnectionThatLeavesAStalledCpuStaysInOrder) {
   expect_all_in_order();
 }
 
+TEST_P(SlowCpuGatesTest, Open_N6551_AStallDoesNotSpreadToTheCpuThatAConnectionMovesTo) {
+  if (CPU_COUNT(&all_cpus) < 2) GTEST_SKIP() << "it needs two CPUs";
+  add_bridge_and_cable();
+  start({{1, {}}});
+  move_to(sched_getcpu());
+  slow_down(sched_getcpu(), 20, 10 * kMillisecond);
+  watcher->gates()->set_schedule(1, kShut);
+  send_until_one_waits();
+  move_to(other_cpu());
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  const Nanos longest = longest_stop_until_last_arrives();
+  if (longest < 20 * kMillisecond) GTEST_SKIP() << "the bug did not show this time";
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest, 20 * kMillisecond), "longest");
+  std::cout << "the second CPU stood still for " << longest / kMillisecond << " ms\n";
+}
+
 TEST_P(GatesTest, AFloodBehindHeldPacketsEndsTheSpellAndLosesNone) {
   start({{1, kLong}});
   while (stats().flushes == 0) {
@@ -451,6 +467,22 @@ TEST_P(HarmedGatesTest, AllPassesWhileAHoldDeviceIsBrokenAndItIsReplaced) {
     send_slowly(50);
     ASSERT_NO_FATAL_FAILURE(expect_all_in_order());
     EXPECT_GT(stats().held, held);
+  }
+}
+
+// The frame that a device has lost is soon given up, and its chain distrusted. It used to take a second.
+TEST_P(HarmedGatesTest, N6550_NoCpuWaitsLongForAFrameThatABrokenDeviceHasLost) {
+  if (CPU_COUNT(&all_cpus) < 2) GTEST_SKIP() << "it needs two CPUs";
+  is_harmed = true;
+  for (const std::string& harm : harms()) {
+    if (harm.starts_with("tc")) continue;  // No device shows that (N6551).
+    watcher.reset();
+    start({{1, kLong}});
+    send_until_one_waits();
+    OwnNetwork::run(harm);
+    move_to(other_cpu());
+    std::this_thread::sleep_for(std::chrono::milliseconds(270));
+    EXPECT_LT(longest_stop_until_last_arrives(), 600 * kMillisecond) << harm;
   }
 }
 

@@ -52,15 +52,40 @@ extern "C" __attribute__((noinline)) __u64 seal_of(__sk_buff* frame, __u32 merge
   return mix(mix(mix(hash, frame->mark), frame->priority), frame->vlan_present * (frame->vlan_tci + 1));
 }
 
+// 0 if it has gone.
+CW_INLINE __u64 address_of_device(const KernelFields& at, OwnDevice device) {
+  Sampling* scratch = last_sampling();
+  __u32* index = look_up<__u32>(&devices, device);
+  return scratch != nullptr && index != nullptr ? read<__u64>(address_of(index, scratch) - at.listed_index)
+                                                : 0;
+}
+
 // Whether the queue's own qdisc has anything waiting.
 extern "C" __attribute__((noinline)) int is_keeping(__u32 queue) {
   const HoldState* state = hold_state();
-  Sampling* scratch = last_sampling();
-  __u32* index = look_up<__u32>(&devices, device_of(queue));
-  if (state == nullptr || scratch == nullptr || index == nullptr) return 0;
+  if (state == nullptr) return 0;
   const KernelFields& at = state->fields;
-  const auto device = read<__u64>(address_of(index, scratch) - at.listed_index);
+  const __u64 device = address_of_device(at, device_of(queue));
   return field<__u32>(field(device, at.device_qdisc), at.qdisc_length) != 0 ? 1 : 0;
+}
+
+// Bits of a device's state: __LINK_STATE_START and __LINK_STATE_NOCARRIER.
+inline constexpr __u64 kStarted = 1, kNoCarrier = 1 << 2;
+
+// Linux marks a device that is going before it drops any frame. It takes it out of `devices` only after a
+// grace period, which a CPU that waits holds up.
+extern "C" __attribute__((noinline)) int is_running(__u32 device) {
+  const HoldState* state = hold_state();
+  if (state == nullptr) return 0;
+  const KernelFields& at = state->fields;
+  const __u64 bits = field(address_of_device(at, static_cast<OwnDevice>(device)), at.device_state);
+  return (bits & (kStarted | kNoCarrier)) == kStarted ? 1 : 0;
+}
+
+// Whether its frames, and the fence behind them, still have a way.
+CW_INLINE bool has_its_devices(__u32 queue) {
+  return is_running(device_of(queue)) != 0 && is_running(kHubDevice) != 0 &&
+         is_running(device_of(queue_number(true, 0))) != 0;
 }
 
 }  // namespace cw::kernel

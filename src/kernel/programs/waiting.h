@@ -18,7 +18,7 @@ inline constexpr __u64 kSurelyShut = 100'000;
 // this long is taken for broken.
 inline constexpr __u64 kLongestWait = 1'000'000'000;
 
-// A CPU that can give way does so once the queue is this late.
+// Once the queue is this late, a CPU that can give way does so, and any other looks whether it still works.
 inline constexpr __u64 kLongestSpin = 1'000'000;
 
 // TCP may send with its socket locked. The other CPU may then be spinning for that lock, and cannot say so.
@@ -60,7 +60,7 @@ CW_INLINE bool is_surely_shut(const Queue& queue, __u64 now) {
 }
 
 // How a wait has ended.
-enum Waited : __u32 { kThrough, kJoins, kGivesWay, kOvertakes };
+enum Waited : __u32 { kThrough, kJoins, kGivesWay, kOvertakes, kTooLate };
 
 struct Wait {
   HoldState* state;
@@ -113,12 +113,25 @@ static long wait_a_moment([[maybe_unused]] __u32 index, Wait* wait) {
   const __u32 owner = current(queue.cpu);
   if (owner == wait->cpu || !is_pending(queue, wait->ticket, now)) return end(kThrough);
   if (wait->has_room != 0 && is_surely_shut(queue, now)) return end(kJoins);
-  if (now > later(current(queue.opens), current(queue.moved_at)) + wait->patience)
-    return end(wait->cost == kCannotPark ? kOvertakes : kGivesWay);
+  if (now > later(current(queue.opens), current(queue.moved_at)) + wait->patience) return end(kTooLate);
   const Cpu& other = cpu_at(*wait->state, owner);
   const bool is_cheaper = wait->cost < current(other.waiting) + (wait->cpu < owner ? 1 : 0);
   if (wait->cost == kCannotPark) return is_cheaper && waits_for(other, wait->cpu, now) ? end(kOvertakes) : 0;
   return is_cheaper || (wait->has_room == 0 && is_blocked(queue, now)) ? end(kGivesWay) : 0;
+}
+
+// Takes steps until one ends the wait. Nothing comes out of a broken queue, so that gets no patience.
+template <long (*kStep)(__u32, Wait*)>
+CW_INLINE void spin(Wait& wait, __u32 number) {
+  const __u32 patience = wait.patience;
+  if (patience > kLongestSpin) wait.patience = kLongestSpin;
+  set_waiting(cpu_at(*wait.state, wait.cpu), wait.cost);
+  call(BPF_FUNC_loop, 1 << 23, kStep, &wait, 0);
+  if (wait.outcome == kTooLate && patience > kLongestSpin && has_its_devices(number)) {
+    wait.patience = patience;
+    call(BPF_FUNC_loop, 1 << 23, kStep, &wait, 0);
+  }
+  set_waiting(cpu_at(*wait.state, wait.cpu), 0);
 }
 
 // Waits for the frame with this ticket, unless its queue is this CPU's. To overtake it is to harm its chain.
@@ -127,9 +140,8 @@ extern "C" __attribute__((noinline)) __u32 await_frame(__u32 number, __u32 ticke
   Wait wait{hold_state(), queue_at(number), ticket, this_cpu(), cost, patience, has_room};
   if (wait.state == nullptr || wait.queue == nullptr) return kThrough;
   cpu_at(*wait.state, wait.cpu).awaits = {number, ticket};
-  set_waiting(cpu_at(*wait.state, wait.cpu), cost);
-  call(BPF_FUNC_loop, 1 << 23, wait_a_moment, &wait, 0);
-  set_waiting(cpu_at(*wait.state, wait.cpu), 0);
+  spin<wait_a_moment>(wait, number);
+  if (wait.outcome == kTooLate) wait.outcome = wait.cost == kCannotPark ? kOvertakes : kGivesWay;
   if (wait.outcome == kOvertakes) note_harm(wait.queue->slot, Obstacle::kOvertaken, read_clock());
   return wait.outcome;
 }
