@@ -25,6 +25,9 @@ inline constexpr __u64 kLongestSpin = 1'000'000;
 inline constexpr __u64 kLongestSpinIfLocked = 100'000;
 inline constexpr __u64 kLongestWaitIfLocked = 50'000'000;
 
+// A ring of more CPUs than this, each waiting for the next, ends only by kLongestWait.
+inline constexpr __u32 kLongestRing = 16;
+
 // What it would cost a CPU that waits to give way. If it can park, that is kMayPark and its frame's share.
 inline constexpr __u32 kYields = 1, kMayPark = 2, kCannotPark = kMayPark + kWholeRoom + 1;
 
@@ -96,9 +99,18 @@ CW_INLINE __u32 longest_wait(__sk_buff* frame) {
   return may_hold_lock(frame) != 0 ? kLongestWaitIfLocked : kLongestWait;
 }
 
-CW_INLINE bool waits_for(const Cpu& waiter, __u32 cpu, __u64 now) {
-  const Queue* queue = queue_at(current(waiter.awaits.queue));
-  return queue != nullptr && queue->cpu == cpu && is_pending(*queue, current(waiter.awaits.ticket), now);
+// Whether one CPU waits for another, directly or through more, and none of those can give way.
+CW_INLINE bool waits_for(HoldState& state, __u32 waiter, __u32 cpu, __u64 now) {
+#pragma nounroll
+  for (__u32 step = 1; step < kLongestRing; ++step) {
+    const Cpu& each = cpu_at(state, waiter);
+    const Queue* queue =
+        current(each.waiting) == kCannotPark ? queue_at(current(each.awaits.queue)) : nullptr;
+    if (queue == nullptr || !is_pending(*queue, current(each.awaits.ticket), now)) return false;
+    waiter = current(queue->cpu);
+    if (waiter == cpu) return true;
+  }
+  return false;
 }
 
 // In any ring of CPUs that wait for each other, the cheapest finds that its neighbour is dearer. A blocked
@@ -116,7 +128,8 @@ static long wait_a_moment([[maybe_unused]] __u32 index, Wait* wait) {
   if (now > later(current(queue.opens), current(queue.moved_at)) + wait->patience) return end(kTooLate);
   const Cpu& other = cpu_at(*wait->state, owner);
   const bool is_cheaper = wait->cost < current(other.waiting) + (wait->cpu < owner ? 1 : 0);
-  if (wait->cost == kCannotPark) return is_cheaper && waits_for(other, wait->cpu, now) ? end(kOvertakes) : 0;
+  if (wait->cost == kCannotPark)
+    return is_cheaper && waits_for(*wait->state, owner, wait->cpu, now) ? end(kOvertakes) : 0;
   return is_cheaper || (wait->has_room == 0 && is_blocked(queue, now)) ? end(kGivesWay) : 0;
 }
 
