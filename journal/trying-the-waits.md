@@ -14,7 +14,7 @@ A tester (a model), who wrote none of it, tried the tagger's [new waits](waiting
 | `rx` or `tx` | Hold devices deleted or set down | 3 | 0 | 52 ms |
 | `rx`, at eba5e3e6 | Killed, paused, reloaded | 1 | 0 | 32 ms |
 
-A run had 0.6 to 0.9 million datagrams. TCP's receivers queued 1 to 8 of 30,000 to 40,000 frames out of order, and 4 with the old build. No honest hop was accused. From the seventh run on the script also counted the drops outside gaps, and no fewer were told.
+A run had 0.6 to 1 million datagrams. TCP's receivers queued 0 to 8 of 30,000 to 40,000 frames out of order, and 4 with the old build. No honest hop was accused. From the seventh run on the script also counted the drops outside gaps, and no fewer were told.
 
 **These runs found nothing, and the code had four bugs.** A real tagger holds too seldom for a fault to meet a held frame whose connection is moving. Reading the code, and then forcing the gate shut, found them all.
 

@@ -9,6 +9,6 @@ Class: HARM
 
 **Cause.** A CPU that cannot park its frame looked only whether the one that it waits for waits for it. So a ring of three ended only by the limit, which [N1686](N1686-stalled-cpu-reorders.md)'s fix had raised to 1 s.
 
-**Fix.** It follows the waits for up to 16 CPUs. The same runs then had no such stop, in 18 and 8, and the longest was 49 ms. A ring is still broken by overtaking, which is [N6553](N6553-moving-connections-are-overtaken.md).
+**Fix.** It follows the waits for up to 16 CPUs. The same runs then had no such stop, in 18 and 8, and the longest was 49 ms; that build also had the trial in N6553. Without it, the test passed 24 of 24 runs. A ring is still broken by overtaking, which is [N6553](N6553-moving-connections-are-overtaken.md).
 
 **Test.** `NoisyGatesTest.N6552_*`, which shows it only on three CPUs or more.

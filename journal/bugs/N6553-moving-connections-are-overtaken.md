@@ -14,7 +14,7 @@ Class: HARM
 | Nearly always shut, with those 8, on three busy cores | 15 of 16 | 2 |
 
 `BothWaysGatesTest.P9_*` hides a like case behind its eight tries. With one try, on three busy cores, its chain was distrusted in 5 of 26 runs at `tx`, and in none of 26 at `rx`.
-Twelve runs of the real programs, whose floods change CPU less often, reordered none of 9 million datagrams.
+Eleven runs of the real programs, whose floods change CPU less often, reordered none of 9 million datagrams.
 
 **Cause.** Where the chain is distrusted, CPUs that could not park were waiting for each other, and one overtook, as designed.
 
