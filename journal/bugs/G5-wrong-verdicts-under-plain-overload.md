@@ -30,3 +30,5 @@ The checker counts a packet as unjudged only while its reader is told that it is
 
 **Closed,** by a developer (a model), with the check that was lacking. In `HeavyChain.G5_*` each step takes 25 s for a minute, so verdicts are over 20 s late, and in the end every block has its verdict or record.
 Seeds 93007 and 93009 of the command above ran again on three cores. They offered 70 and 61 thousand packets/s, verdicts took up to 15 and 18 s, and no packet lacked one. The two old runs cannot be repeated.
+
+**Checked** by a second model, which wrote none of it. The test shows what was asked, in simulated time only. The checker's rule makes an early end the likeliest cause of the two old runs.

@@ -17,3 +17,5 @@ The failing run's own deeds were not printed. In the simulator, an heir with rou
 The deed is told once either way, with its true kind and hop, and no saved verdict changes. `bench failover` compares two clusters, and still exits 1 when it meets the edge.
 
 **Test.** `NewOwner.N5451_ADropsOtherReadingTurnsOnTheOwnerOnlyAtItsEdge`.
+
+**Checked** by a second model, which wrote none of it. The edge is real, and the test shows both its sides. That the failing runs were at it is an inference from their seed.

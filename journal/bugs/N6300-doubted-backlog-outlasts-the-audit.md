@@ -13,3 +13,5 @@ The audit counted its 3 s from the taps' last start or new log, which was 1.2 to
 **Fix.** The audit counts from the end of a gap in which all taps but one truly restarted, and never from later than the calm's start.
 
 **Test.** Those two seeds, while the timing lasts.
+
+**Checked** by a second model, which wrote none of it. The audit is wider than it was, but only where all taps but one truly restarted, which is N3381's case. It takes the gap's end from the product's own verdict, so a gap that was too long would pass, up to the calm's start.
