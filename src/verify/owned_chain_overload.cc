@@ -16,6 +16,8 @@ constexpr Nanos kRelapseWithin = 30 * kSecond;
 constexpr Nanos kShortestSpell = 4 * kSecond;
 constexpr Nanos kLongestSpell = 32 * kSecond;
 
+constexpr Nanos kLongestLightStep = 250 * kMillisecond;  // With its wait for a spill thread.
+
 constexpr Nanos kTapRepeatsWithin = 400 * kMillisecond;  // That it is overloaded.
 constexpr Nanos kLongestStagger = 2 * kMillisecond;
 
@@ -28,7 +30,7 @@ void OwnedChain::count_memory(size_t bytes) {
 
 // What piles up while a tap is away can be read again when it is back.
 void OwnedChain::give_up_memory() {
-  if (!heavy_ || heavy_->bytes == 0) {
+  if (!aside_ || aside_->bytes == 0) {
     give([](ChainVerifier& verifier) { verifier.forget_told(); });
     return count_memory(0);
   }
@@ -46,13 +48,14 @@ void OwnedChain::watch_memory(size_t backlog) {
 
 // One that is still at work has got as far as it has.
 Nanos OwnedChain::wait(Nanos now) const {
-  const Nanos since = std::min({heavy_->working_since, heavy_->asked_at, now - heavy_->waited});
+  const Nanos since = std::min({aside_->working_since, aside_->asked_at, now - aside_->waited});
   return now - std::max(since, std::min(worked_through_, now));
 }
 
 void OwnedChain::watch_backlog(Nanos now) {
   // Waits for packets that may yet come can also keep a chain far behind, and those end in verdicts.
-  const bool overworked = (away() || backed_up_ || !reading_) && feeds_.all_give(now);
+  const bool is_at_work = away() && (is_heavy() || aside_->working_since < now - kLongestLightStep);
+  const bool overworked = (is_at_work || backed_up_ || !reading_) && feeds_.all_give(now);
   if (swamping_.look(now, worked_through_, overworked) ||
       catch_up_.hopeless(now, decided_through(), overworked, feeds_.through()))
     return give_up_backlog("cannot catch up");

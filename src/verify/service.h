@@ -28,7 +28,10 @@ struct VerifierStats : Counters {
 // It must live as long as its runtime, and `sink` longer than it.
 class VerifierService {
  public:
-  VerifierService(Runtime& runtime, VerdictSink& sink, SideThreads::Pool threads = {});
+  VerifierService(Runtime& runtime, VerdictSink& sink, SideThreads::Pool threads = {},
+                  const SpillThreads::Options& spill = {});
+
+  SpillThreads& spill_threads() { return spill_threads_; }  // The sink may use them too.
 
   // What its tenants share. Until this is called there is no limit.
   void limit_memory(size_t bytes) { memory_.set_budget(bytes); }
@@ -71,6 +74,7 @@ class VerifierService {
   FoldBoard folds_;
   Alarm fold_alarm_;
   SideThreads side_threads_;
+  SpillThreads spill_threads_;
   MemoryShares memory_;
   OwnedChain::Host host_;
   std::map<std::string, Link> links_;                                        // By address.
