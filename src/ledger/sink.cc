@@ -20,6 +20,9 @@ constexpr Nanos kUrgentAge = kBehindAfter - kLongestReportGap - kShortestReportG
 constexpr Nanos kReportTimeout = kSecond;
 constexpr size_t kMaxWriteBytes = raft::kMaxCommandBytes - 1024;
 
+// A write this large waits for no others, since its chain can save only one in each round trip.
+constexpr size_t kAmpleWeight = 2 << 20;
+
 constexpr size_t kManyVerdicts = 64;  // Fewer take less time to encode than to hand over.
 
 Result<pb::LedgerResult::Write> outcome_of(const pb::LedgerResult::Write& result) {
@@ -146,6 +149,7 @@ void Sink::enqueue(Chain& chain, pb::LedgerCommand::Write write, size_t weight, 
     });
   }
   groups_.at(chain.group).queue.push(chain.tenant, std::move(write), weight);
+  if (weight >= kAmpleWeight) groups_.at(chain.group).send_alarm.ring_within(0);
   gather(chain.group);
 }
 

@@ -94,6 +94,11 @@ void VerifierService::work_woken(std::vector<ChainId> woken) {
   for (const ChainId id : woken) {
     if (const auto chain = chains_.find(id); chain != chains_.end()) chains.push_back(chain->second.get());
   }
+  if (!spill_threads_.are_wanted()) return offer(chains);
+  side_threads_.gather([&] { spill_threads_.for_steps().gather([&] { offer(chains); }); });
+}
+
+void VerifierService::offer(std::span<OwnedChain* const> chains) {
   turns_.begin();
   for (size_t index = 0; index < chains.size(); ++index) {
     for (int depth = 0; depth < OwnedChain::kPrefetchDepths; ++depth) {

@@ -60,6 +60,7 @@ class VerifierService {
   std::shared_ptr<TapLink> link_to(const pb::Tap& tap, size_t point);
   void work_after(const TapLink& link, bool swept);
   void work_woken(std::vector<ChainId> woken);
+  void offer(std::span<OwnedChain* const> chains);
   void poll(const std::vector<ChainId>& only);
   Nanos mean_wait() const;  // Of the heavy chains' packets, unless they are shed.
   void tend();
