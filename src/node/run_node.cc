@@ -38,8 +38,8 @@ constexpr Nanos kTapSilenceLimit = 10 * kSecond;
 // A third of an ordinary thread's weight, so that on a full machine pulls and light chains go first.
 constexpr int kSideThreadNiceness = 5;
 // More would wait for the thread that hands out their work.
-constexpr size_t kMostSideThreads = 32;
-constexpr size_t kMostSpillThreads = 8;
+constexpr size_t kMostSideThreads = 8;
+constexpr size_t kMostSpillThreads = 4;
 constexpr size_t kFewestCoresToSpill = 4;  // With fewer, light chains would lose their lead on heavy ones.
 
 // Moves a result's value into `target`.
