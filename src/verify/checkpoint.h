@@ -194,7 +194,7 @@ struct Checkpoint {
   decide::Place doubted_until = 0;  // The blocks that began before this may lack notes.
   std::vector<LooseFinding> findings;
   std::vector<Stray> strays;
-  std::string lesson;  // As in MacReader.
+  std::string lesson;             // As in MacReader.
   std::optional<uint64_t> sends;  // Those of the mark's that a replay does not meet again. Format 7 has it.
 
   // As in `place`, if any is set, and on its tap's clock. What the tap missed up to then has its strays.
