@@ -3,6 +3,8 @@
 
 #include <gtest/gtest-spi.h>
 
+#include <ranges>
+
 #include "gateway/tenant/limits.h"
 #include "raft/saved_state.h"
 #include "tests/gateway/fixture.h"
@@ -187,8 +189,10 @@ TEST_P(CrashingLedger, KeepsAllThatWasShownAndNeverUnderstatesAnAge) {
     EXPECT_LT(writer.made_at[expired - 1], world.now() - 20 * kSecond);
   }
 
-  for (int tries = 0; tries < 10 && saved_on(0).first != saved_on(kReplicas - 1).first; ++tries)
-    world.run_for(kSecond);
+  // A tick may have been saved on some replicas only.
+  const auto is_level = [this](int i) { return saved_on(i).first == saved_on(0).first; };
+  for (int tries = 0; tries < 10 && !std::ranges::all_of(std::views::iota(1, kReplicas), is_level); ++tries)
+    world.run_for(700 * kMillisecond);
   for (int i = 1; i < kReplicas; ++i) EXPECT_TRUE(saved_on(i) == saved_on(0)) << i;
 }
 
