@@ -137,11 +137,8 @@ void Driver::flush() {
   if (std::ranges::any_of(awake, [](const auto& group) { return group->replica().needs_sync(); })) sync();
   has_warned_ = !has_warned_ && warn_busy(bytes_to_apply(awake) / kBytesPerBusyTick);
   for (const auto& group : awake) {
-    if (has_warned_) {
+    if (has_warned_ || (check(group->apply()) && group->has_more_to_apply()))
       wake(group->replica().core().group);
-    } else if (check(group->apply()) && group->has_more_to_apply()) {
-      wake(group->replica().core().group);
-    }
   }
 }
 
