@@ -12,7 +12,6 @@ A chain also has filters with no restart, above 300,000 names. One with a kernel
 
 **Rule.** The sieve recalls each packet that such a function's filters may have. While they have failed and may have any, it recalls all, and the exits that the witness lists as unentered are still told.
 
-**Cost.** A look-up in each filter for each packet, while there are any: [the figures](../forks-and-filters.md). Above 575,000 packets/s the names of a chain's first 33 s overfill the filters, and then keep them full.
-That function's injections are then told by its witness's list alone, within the limits of [N5100](N5100-count-forgets-what-a-function-blocked.md).
+**Cost.** A look-up in each filter for each packet, while there are any: [the figures](../forks-and-filters.md). Above 575,000 packets/s the names of a chain's first 33 s overfilled the filters, and then kept them full, which was [N6500](N6500-filters-stay-full.md).
 
 **Test.** `OldPackets.N6050_*`, which failed without `nat`. `Filters.*` holds the quick look-up to the plain one. No test has failed filters, but one bench at 700,000 packets/s was exact.

@@ -1,8 +1,9 @@
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
 #include "decide/forgotten.h"
+#include "tests/decide/firewall.h"
 
 namespace cw::decide::filters_test {
 namespace {
@@ -25,6 +26,31 @@ TEST(Filters, FindTheSameNamesAtOnceAsOneByOne) {
     EXPECT_GT(had.size(), 150);
     EXPECT_EQ(forgotten.find_in_filters(names, time), had) << seed;
   }
+}
+
+class BusyFirewall : public Firewall {
+ protected:
+  // The logs begin in traffic, so all that passes in the first 33 s is recalled. That fills so many lists.
+  size_t forgeries_told_of_ten(int lists) {
+    constexpr size_t kInAList = 1024;
+    core = Core(chain, 0, {.recalled = kInAList});
+    start_in_traffic();
+    for (int second = 0; second < 120; ++second) {
+      if (second >= 110) let_out(second, second * kSecond);
+      others(second * kSecond, (second + 1) * kSecond, 33 * kSecond / (lists * static_cast<Nanos>(kInAList)));
+      reach((second + 1) * kSecond - 1);
+    }
+    reach(kForever);
+    return out.findings.size();
+  }
+};
+
+TEST_F(BusyFirewall, N6500_IsToldOfItsForgeriesOnceItsStartIsLongPast) {
+  EXPECT_EQ(forgeries_told_of_ten(200), 10);
+}
+
+TEST_F(BusyFirewall, Open_N6501_AtAnyRate) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(forgeries_told_of_ten(600), 10), "");
 }
 
 }  // namespace
