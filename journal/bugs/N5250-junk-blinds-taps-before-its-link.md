@@ -1,6 +1,6 @@
 # N5250: Junk that overloads one tap can make the taps before its link shed the chain too, so drops there get no finding.
 
-Status: fixed
+Status: open
 Class: CLEAN
 
 **Found by.** A developer (a model), by reading. It was not shown on real programs.
@@ -8,9 +8,20 @@ Class: CLEAN
 **Cause.** A tap with no time sheds a chain, and all the chain's other taps followed it, since packets that only some points have logged are dear to decide. Those taps may have had room.
 Their lapses then excuse any drop of that time. A first fix spared a tap with under a third of the flooded one's packets, which left all junk of under twice the chain's rate.
 
-**Fix.** [A tap that has time never sheds](../overloaded-server.md#junk). It joins in another's cut only if they are one process, its own thread was waiting for a core at that moment, and it has the flood too.
+**Partly fixed.** [A tap that has time never sheds](../overloaded-server.md#junk). It joins in another's cut only if they are one process, its own thread was waiting for a core at that moment, and it has the flood too.
 A verifier's order begins nothing. It only has the taps that shed the chain take it back together, within 2 s of their own trouble.
 
-Taps that wait for the same cores still shed together, whoever filled those cores. That is their own server's overload, which promise 4 excuses.
+**Reopened,** by a second model. The entry had said that taps which wait for the same cores may shed together, since promise 4 excuses their server's overload.
+It does not: it says that flooding a tap hides nothing, and that only a tap's own trouble excuses. To wait for a core is not to lack time.
 
-**Tests.** `TapsOfAChain.N5250_*`, `ShedOrders.N5250_*` and `WatchedPumpTest.N5250_*`.
+In the model a tagger and an exit have half a core each, and keep up with 60,000 packets/s. The last link adds 90,000. The exit sheds, and the tagger joins it, though it needs only 60% of its half.
+It logs none of 569,000 of the next 600,000 packets, so a drop on the first link gets no finding. The blocks are `tap_overflow`, and never clean. This was not run on the real programs.
+
+It takes taps in one process, a server with no idle core, and junk of under twice the chain's rate that is yet enough to overload a tap. `junk_on_one_link_hides_no_drop.py` has a chain of 500 packets/s, so it cannot show this.
+
+| What would mend it | Why it was not built |
+|---|---|
+| No tap joins | It is the only rule that is sure. But an honest flood's recovery then took [17 s for 2.9](../overloaded-server.md#junk), since the verifier pays dearly for packets that only some points have logged. That cost must be mended with it. |
+| A tap joins only if it has nearly all the other's packets, of every chain | It narrows the gap and does not close it. Junk at a third tap can take the cores. |
+
+**Tests.** `TapsOfAChain.N5250_*`, `ShedOrders.N5250_*` and `WatchedPumpTest.N5250_*`. `TapsOfAChain.Open_N5250_*` has what is left.

@@ -2,6 +2,7 @@
 #include "tapd/kernel_shedding.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/kernel/recording_sink.h"
 
@@ -124,6 +125,16 @@ TEST_F(TapsOfAChain, N5250_OneThatSharesTheCoreButNotTheFloodGoesOnWatching) {
   run(10 * kSecond, 0.5, 0.5);
   EXPECT_GT(exit.shed_at, kLongAgo);
   EXPECT_EQ(tagger.unlogged, 0);
+}
+
+// Each has half a core, of which the tagger needs 60%. Junk on the last link takes the exit past its half.
+TEST_F(TapsOfAChain, Open_N5250_JunkBlindsNoTapThatKeepsUpOnASharedCore) {
+  tagger.rate = exit.rate = 60'000;
+  run(5 * kSecond, 0.5, 0.5);
+  ASSERT_EQ(tagger.unlogged + exit.unlogged, 0);
+  exit.rate += 90'000;
+  run(10 * kSecond, 0.5, 0.5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tagger.unlogged, 0), "");
 }
 
 TEST_F(TapsOfAChain, TheyTakeAChainBackWhenTheOrderEnds) {
