@@ -115,7 +115,8 @@ size_t cuts_of_ring(double room) {
       const double read = std::min(left, ring.front().second);
       left -= read;
       waiting -= read;
-      if ((ring.front().second -= read) == 0) ring.pop_front();
+      ring.front().second -= read;
+      if (ring.front().second == 0) ring.pop_front();
     }
     if (!shedder.is_due(now)) continue;
     for (Shedder::Load& load : loads) {
@@ -131,7 +132,8 @@ size_t cuts_of_ring(double room) {
 }
 
 TEST(ShedRing, K56_OneCutThatIsEnoughGetsNoSecond) {
-  for (double room = 8000; room < 100'000; room *= 1.3) EXPECT_EQ(cuts_of_ring(room), 1) << room;
+  double room = 8000;
+  for (int step = 0; step < 10; ++step, room *= 1.3) EXPECT_EQ(cuts_of_ring(room), 1) << room;
 }
 
 TEST_F(Shedding, Open_K56_ALoneChainAtTwiceTheLoadLosesLittleMoreThanTheExcess) {
