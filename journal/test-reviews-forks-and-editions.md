@@ -31,6 +31,7 @@ By a second model, which wrote none of them. It read every change since eba5e3e6
 | `ports_forward` | It waits for Linux's bridges before a chain is applied, and excuses nothing afterwards. |
 | `ovn.sh` | Stricter, but `ping -c 30 -w 20` sends until it has 30 answers. So it does not show that none is lost. |
 | `TheArchiveRunsFromAnEmptyRoot` | One reload, and nothing of unknown contents from then on. |
+| `K56_OneCut*`, crashes_test.cc | The same ten sizes. The second now waits for all replicas to be level, not two. |
 | `MoreSpellsAtOnce*` | It still demands more queues than a tagger starts with. |
 | `trial.cc`, `Storm::check_saved`, `ListMachine`, `SupervisorTest` | Stricter: briefs with routes, an exact command, deferred writes, and a reload's outcome. |
 | `Limits.AStoreWithAMissingStep*`, the ledger's fixture and fuzzer, `PullCodec`, `SleepingTagger`, `CoarseTransit`, `HomelessFindings` | Only their set-up changed. |

@@ -16,7 +16,7 @@ A tester (a model), who wrote none of it, tried the tagger's [new waits](waiting
 
 A run had 0.6 to 1 million datagrams. TCP's receivers queued 0 to 8 of 30,000 to 40,000 frames out of order, and 4 with the old build. No honest hop was accused. From the seventh run on the script also counted the drops outside gaps, and no fewer were told.
 
-**These runs found nothing, and the code had four bugs.** A real tagger holds too seldom for a fault to meet a held frame whose connection is moving. Reading the code, and then forcing the gate shut, found them all.
+**These runs found nothing, and the code had these bugs, and two more below.** A real tagger holds too seldom for a fault to meet a held frame whose connection is moving. Reading the code, and then forcing the gate shut, found them all.
 
 | Bug | What it takes | |
 |---|---|---|
@@ -25,12 +25,11 @@ A run had 0.6 to 1 million datagrams. TCP's receivers queued 0 to 8 of 30,000 to
 | [N6551](bugs/N6551-a-stall-spreads-to-other-cpus.md): a stall spreads | A CPU that stalls with held frames | Open |
 | [N6553](bugs/N6553-moving-connections-are-overtaken.md): packets are still reordered | As N6552 | Open |
 
-A limit of 1 s makes each deadlock that the rules overlook twenty times as dear as it was. Two were found in a quarter of an hour, so there may be more. No default was to spin for over 100 µs, and that is still missed.
+A limit of 1 s makes each deadlock that the rules overlook twenty times as dear as it was. Three were found in half an hour, so there may be more. No default was to spin for over 100 µs, and that is still missed.
 
 ## The unsteady test
 
-`GatesTest.AllPassesAfterAKillThoughNoProcessFollows/3` passed 620 of 620 runs, six at a time on three busy cores. Its point differs from its neighbour's only in taking the interface's own IPv6 frames, which come from any CPU.
-Adding many such frames gave `NoisyGatesTest`, and the silent case of N6553. That this was its one failure is a guess.
+`GatesTest.AllPassesAfterAKillThoughNoProcessFollows/3` passed 620 of 620 runs, six at a time on three busy cores. Beside two taggers whose CPUs kept waiting it failed 22 of 1,677, which is [N6555](bugs/N6555-end-of-a-full-spell-is-overtaken.md). Those two also froze, which is [N6554](bugs/N6554-cpus-freeze-beside-another-tagger.md). Both are open and untraced.
 
 ## Wrong guesses
 

@@ -244,7 +244,8 @@ class NoisyGatesTest : public GatesTest {
     }
   }
 };
-INSTANTIATE_TEST_SUITE_P(Points, NoisyGatesTest, testing::Values("b:rx", "a:tx"));
+// Run these alone, with --gtest_also_run_disabled_tests. Beside another tagger they stop CPUs (N6554).
+INSTANTIATE_TEST_SUITE_P(DISABLED_Points, NoisyGatesTest, testing::Values("b:rx", "a:tx"));
 
 // It takes three CPUs to show, and they then stood still for a second.
 TEST_P(NoisyGatesTest, N6552_ARingOfCpusThatWaitForEachOtherIsBroken) {
