@@ -4,6 +4,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/verdict.h"
 #include "lab/check/histogram.h"
 #include "lab/crowd/cluster.h"
 #include "lab/crowd/scoreboard.h"

@@ -78,8 +78,8 @@ extern "C" CW_SECTION("tc") int send_batch(__sk_buff* mould) {
 
 extern "C" CW_SECTION("tc") int pass_trailer(__sk_buff* trailer) {
   if (--trailer->cb[2] != 0) return call(BPF_FUNC_redirect, trailer->ifindex, BPF_F_INGRESS);
-  if (Batch* batch = look_up<Batch>(&batches, __u32{trailer->cb[0]}))
-    batch->trailers_through = trailer->cb[1];
+  const __u32 key = trailer->cb[0];  // A map's key cannot be in the context.
+  if (Batch* batch = look_up<Batch>(&batches, key)) batch->trailers_through = trailer->cb[1];
   return TC_ACT_STOLEN;
 }
 
