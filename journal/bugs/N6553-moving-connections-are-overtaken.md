@@ -22,4 +22,4 @@ The silent case was not traced. By the code, a CPU may decide to join a queue ju
 We tried having the owner wait until 0.1 ms after the last join. One silent case remained in 26 runs, against two without, so that is at most a part, and it was not kept.
 A queue also remembers only its last joiner, so an earlier one that stalls may take the timer unnoticed.
 
-**Test.** `NoisyGatesTest.Open_N6553_*`, which does not tell the two cases apart. It is disabled in CI, because of [N6554](N6554-cpus-freeze-beside-another-tagger.md).
+**Test.** `NoisyGatesTest.Open_N6553_*`, which does not tell the two cases apart. It runs only with `CW_ALONE=1`, and so not in CI, because of [N6554](N6554-cpus-freeze-beside-another-tagger.md).

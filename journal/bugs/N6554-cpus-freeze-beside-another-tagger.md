@@ -12,4 +12,4 @@ The two processes of a reload would be such a pair. It may also be a ring within
 
 **Ways out.** A record of waits that all of a host's taggers share, or a shorter limit ([N6551](N6551-a-stall-spreads-to-other-cpus.md)).
 
-**Test.** None in CI, where it would stop other tests' CPUs. Run two of `kernel_tests --gtest_also_run_disabled_tests --gtest_filter='*N6552*' --gtest_repeat=20` on the same three busy cores.
+**Test.** None in CI, where it would stop other tests' CPUs. Run two of `CW_ALONE=1 kernel_tests --gtest_filter='*N6552*' --gtest_repeat=20` on the same three busy cores.

@@ -216,6 +216,12 @@ TEST_P(GatesTest, AConnectionThatChangesItsCpuKeepsItsOrder) {
 // gets no more queues than it began with, so CPUs often cannot park their frames.
 class NoisyGatesTest : public GatesTest {
  protected:
+  void SetUp() override {
+    GatesTest::SetUp();
+    if (std::getenv("CW_ALONE") == nullptr)
+      GTEST_SKIP() << "it stops the CPUs of other taggers (N6554); set CW_ALONE";
+  }
+
   // Returns the longest time that ten packets took to send.
   Nanos send_amid_others() {
     is_harmed = true;
@@ -244,8 +250,7 @@ class NoisyGatesTest : public GatesTest {
     }
   }
 };
-// Run these alone, with --gtest_also_run_disabled_tests. Beside another tagger they stop CPUs (N6554).
-INSTANTIATE_TEST_SUITE_P(DISABLED_Points, NoisyGatesTest, testing::Values("b:rx", "a:tx"));
+INSTANTIATE_TEST_SUITE_P(Points, NoisyGatesTest, testing::Values("b:rx", "a:tx"));
 
 // It takes three CPUs to show, and they then stood still for a second.
 TEST_P(NoisyGatesTest, N6552_ARingOfCpusThatWaitForEachOtherIsBroken) {
