@@ -230,15 +230,23 @@ void Transit::expire(Nanos now, std::vector<Deeds>& out) {
   }
 }
 
-int64_t Transit::owed_since(Nanos time) const {
-  if (rules_.may_drop || inside_.empty()) return 0;
+std::vector<Transit::Deeds> Transit::owed_since(Nanos time) const {
+  if (rules_.may_drop || inside_.empty()) return {};
   const Millis latest = millis(time);
-  int64_t packets =
-      std::ranges::count_if(inside_, [&](const auto& each) { return each.second.since <= latest; });
-  for (const auto& [name, copies] : copies_) {
-    for (const Copies& each : copies) packets += inside_.at(name).since <= latest ? each.packets : 0;
+  std::map<std::pair<Millis, Millis>, int64_t> by_time;
+  for (const auto& [name, entry] : inside_) {
+    if (entry.since <= latest) ++by_time[{entry.since, entry.by}];
   }
-  return packets;
+  for (const auto& [name, copies] : copies_) {
+    const Millis since = inside_.at(name).since;
+    if (since > latest) continue;
+    for (const Copies& each : copies) by_time[{since, each.by}] += each.packets;
+  }
+  std::vector<Deeds> owed;
+  owed.reserve(by_time.size());
+  for (const auto& [entered, packets] : by_time)
+    owed.push_back({Kind::kDrop, 0, packets, {nanos(entered.first), nanos(entered.second)}});
+  return owed;
 }
 
 }  // namespace cw::decide

@@ -111,8 +111,8 @@ class Transit {
   // A packet that may yet leave. If it entered before the logs began, its state is unknown.
   void recall(uint64_t name, uint64_t state = kAnyState);
 
-  // How many have been inside since that time, and may yet be told as drops.
-  int64_t owed_since(Nanos time) const;
+  // Those that have been inside since that time, and may yet be told as drops.
+  std::vector<Deeds> owed_since(Nanos time) const;
 
  private:
   using Millis = int32_t;  // From `epoch_`.

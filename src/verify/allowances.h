@@ -15,7 +15,7 @@ namespace cw::verify {
 // leaves fewer of them over.
 class Allowances {
  public:
-  enum Sort : uint8_t { kUntold, kCongestion };
+  enum Sort : uint8_t { kUntold, kUnseen, kCongestion };  // Unseen: so many passed a tap unlogged.
 
   static constexpr uint64_t kAny = UINT64_MAX;
 
@@ -26,8 +26,8 @@ class Allowances {
   }
 
   // Uses them up for at most so many deeds of that time, and returns how many by Sort.
-  std::array<int64_t, 2> take(Nanos from, Nanos until, int64_t packets) {
-    std::array<int64_t, 2> taken{};
+  std::array<int64_t, 3> take(Nanos from, Nanos until, int64_t packets) {
+    std::array<int64_t, 3> taken{};
     for (auto each = ending_from(from); each != left_.end() && packets > 0; ++each) {
       const auto [ends, begins, sort] = each->first;
       const int64_t count = begins <= until ? std::min(packets, each->second) : 0;

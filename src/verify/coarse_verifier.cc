@@ -31,6 +31,9 @@ constexpr Nanos kSeamWidth = 2 * kClockError;
 // inside, and on most hops no other of its time is.
 constexpr Nanos kExtraWaits = 400 * kMillisecond;
 
+// A packet that comes out within so many times its limit is a sequel of its drop.
+constexpr int kHoldsOfALatePacket = 3;
+
 // The next count reads from so long before the last report, so that it misses nothing after it.
 constexpr Nanos kRunUp = 500 * kMillisecond;
 constexpr Nanos kPositionGrain =
@@ -64,6 +67,7 @@ CoarseVerifier::CoarseVerifier(const recover::Span& span, const Checkpoint& save
     hold_ = std::max(hold_, kStallLimit + change.chain->max_delay_us() * kMicrosecond + kShortStall);
   }
   add_hops(span, bytes);
+  missing_ = MissingPackets(hops_.size(), kHoldsOfALatePacket * hold_);
   const Marks marks = steering_ ? steering_->marks_in(~Envelope{0}) : 0;
   for (const Layout::Source& listed : layout_.sources()) {
     Source& source = sources_.emplace_back(Source{.id = listed.id, .wanted = {marks}});
@@ -121,8 +125,9 @@ uint32_t CoarseVerifier::hops_after(const Source& source, Marks marks) const {
 
 // So many may have left the hop unlogged in that time. One that is joined may be any number that entered.
 void CoarseVerifier::excuse_exits(Hop& hop, Time time, uint64_t packets) const {
-  hop.drops.add(time.lo - hold_, time.hi + kSidesSkew,
-                hop.recuts && packets > 0 ? Allowances::kAny : packets);
+  if (hop.recuts && packets > 0) packets = Allowances::kAny;
+  hop.drops.add(time.lo - hold_, time.hi + kSidesSkew, packets,
+                packets == Allowances::kAny ? Allowances::kUntold : Allowances::kUnseen);
 }
 
 // Or may have entered it.
@@ -366,11 +371,15 @@ void CoarseVerifier::follow_saved() {
       core.emplace(std::move(*loaded));
       for (const auto& [hop, entry] : core->untold(false)) {
         told_drops_.add(hop, entry.hi, 1);
-        ++unpaired_drops_;
-        paired_at_ = told_until_;
+        missing_.add_dropped(hop, {entry.lo, entry.hi}, 1);
       }
-      for (const auto& [hop, exit] : core->untold(true))
+      for (const auto& [hop, exit] : core->untold(true)) {
         told_drops_.add(hop | ToldDrops::kInjected, exit.hi, 1);
+        // It will tell that as a deed, and has not yet missed the packet that was changed or rerouted.
+        hops_[hop].second_halves.add(exit.lo - hold_, exit.hi, 1);
+        if (!Layout::is_function(hop) && hop >= 2)
+          hops_[hop - 2].second_halves.add(exit.lo - hold_, exit.hi, 1);
+      }
     }
   }
   const uint32_t cores_key = keys_.of(std::max(saved_.place.renaming.key, saved_.settings_version)).own;
@@ -476,9 +485,17 @@ Finding CoarseVerifier::finding_of(const Found& found) const {
   return finding;
 }
 
-// An extra packet is a sequel if a drop may be its other half, or one of `still_owed` packets may turn out
+void CoarseVerifier::note_owed() {
+  for (size_t index = 0; index < hops_.size(); ++index) {
+    const bool owes = hops_[index].transit && !may_drop(index, {now_ - hold_ - kWidestTime, now_});
+    missing_.set_owed(index,
+                      owes ? hops_[index].transit->owed_since(now_ - kExtraWaits) : std::vector<Deeds>());
+  }
+}
+
+// An extra packet is a sequel if a drop may be its other half, or a packet that is still owed may turn out
 // so.
-void CoarseVerifier::tell(const Found& found, int64_t still_owed, Stray& stray) {
+void CoarseVerifier::tell(const Found& found, Stray& stray) {
   const Deeds& deeds = found.deeds;
   int64_t packets = std::min<int64_t>(deeds.packets, INT32_MAX);
   const auto take = [&](int64_t most) {
@@ -498,17 +515,14 @@ void CoarseVerifier::tell(const Found& found, int64_t still_owed, Stray& stray) 
   // A core may take it for the altered form of a packet that was blocked.
   if (deeds.kind == Kind::kInject && may_drop(found.hop, deeds.time))
     told_ahead_.add_ahead(found.hop, Kind::kModify, deeds.time.hi, packets);
-  if (now_ > paired_at_ + 2 * hold_) unpaired_drops_ = 0;
   if (deeds.kind == Kind::kDrop) {
-    unpaired_drops_ += packets;
-    paired_at_ = now_;
+    add(take(hops_[found.hop].second_halves.take(deeds.time.lo, deeds.time.hi, packets)[Allowances::kUntold]),
+        true, false);
+    missing_.add_dropped(found.hop, deeds.time, packets);
     add(take(found.congested), false, true);
   } else if (deeds.kind == Kind::kInject) {
     stray.notes.extras += packets;
-    const int64_t paired = take(unpaired_drops_ + still_owed);
-    unpaired_drops_ -= paired;
-    if (paired > 0) paired_at_ = now_;
-    add(paired, true, false);
+    add(take(missing_.pair(found.hop, deeds.time, packets)), true, false);
   }
   add(packets, false, false);
   stray.first = std::min(stray.first, deeds.time.lo);
@@ -525,20 +539,15 @@ std::optional<CoarseVerifier::Report> CoarseVerifier::take_report() {
   reported_through_ = moment;
   Report report;
   std::ranges::stable_partition(found_, [](const Found& each) { return each.deeds.kind == Kind::kDrop; });
-  std::optional<int64_t> still_owed;
+  bool knows_owed = false;
   std::erase_if(found_, [&](const Found& found) {
     const bool is_extra = found.deeds.kind == Kind::kInject;
     if (is_extra && found.deeds.time.hi > now_ - kExtraWaits) return false;
-    if (is_extra && !still_owed) {
-      still_owed = 0;
-      for (size_t index = 0; index < hops_.size(); ++index) {
-        if (hops_[index].transit && !may_drop(index, {now_ - hold_ - kWidestTime, now_}))
-          *still_owed += hops_[index].transit->owed_since(now_ - kExtraWaits);
-      }
-    }
-    tell(found, still_owed.value_or(0), report.stray);
+    if (is_extra && !std::exchange(knows_owed, true)) note_owed();
+    tell(found, report.stray);
     return true;
   });
+  missing_.forget_before(moment);
   told_drops_.forget_out_of_reach(moment);
   told_ahead_.forget_ahead_before(moment - kSeamWidth);
   ToldDrops told = told_drops_;

@@ -12,6 +12,7 @@
 #include "verify/coarse_keys.h"
 #include "verify/layout.h"
 #include "verify/limits.h"
+#include "verify/missing_packets.h"
 #include "verify/recover/gaps.h"
 #include "verify/recover/grants.h"
 #include "verify/recover/untie.h"
@@ -151,6 +152,7 @@ class CoarseVerifier {
     Allowances injections;   // For the packets that entered unlogged, so these make a shadow.
     Allowances old_packets;  // Likewise for those from before its logs, unless a witness rules that out.
     Allowances told_injections;
+    Allowances second_halves;  // The drops that may be sequels of what the saved core will tell.
   };
 
   struct Found {
@@ -199,7 +201,8 @@ class CoarseVerifier {
   bool may_send(size_t index, Time left) const;
   bool may_drop(size_t index, Time entered) const;
   void weigh(size_t index);
-  void tell(const Found& found, int64_t still_owed, Stray& stray);
+  void note_owed();
+  void tell(const Found& found, Stray& stray);
   Finding finding_of(const Found& found) const;
 
   Checkpoint saved_;    // Until it has begun.
@@ -226,8 +229,7 @@ class CoarseVerifier {
   bool has_new_source_ = false;
   Nanos reported_through_ = kLongAgo;
   int64_t busiest_second_ = 0;
-  int64_t unpaired_drops_ = 0;  // Less the injections that were paired with packets still inside.
-  Nanos paired_at_ = kLongAgo;  // When that last changed.
+  MissingPackets missing_;
 };
 
 }  // namespace cw::verify

@@ -203,8 +203,15 @@ void CoarseVerifier::weigh(size_t index) {
     if (deeds.kind == Kind::kDrop && may_drop(index, deeds.time)) continue;
     if (deeds.kind == Kind::kInject && may_send(index, deeds.time)) continue;
     const auto take = [&](Allowances& allowances) {
-      const auto [untold, congested] = allowances.take(deeds.time.lo, deeds.time.hi, deeds.packets);
-      deeds.packets -= untold;
+      const auto [untold, unseen, congested] = allowances.take(deeds.time.lo, deeds.time.hi, deeds.packets);
+      deeds.packets -= untold + unseen;
+      if (unseen > 0) {
+        // These may be halves of changed packets. Those that the tap missed are then told in their place.
+        missing_.add_dropped(index, deeds.time, unseen);
+        const int64_t halves =
+            hop.second_halves.take(deeds.time.lo, deeds.time.hi, unseen)[Allowances::kUntold];
+        hop.second_halves.add(deeds.time.lo, deeds.time.hi + hold_, halves);
+      }
       return congested;
     };
     deeds.note &= sources_.front().wanted.marks;

@@ -502,6 +502,108 @@ TEST_P(Seams, TellNoJunkTwiceThroughRelapses) {
                                                          testing::Ge(kSteps * kInAStep * 97 / 100)))));
 }
 
+// One link changes packets, another injects them, and a third replays them. The firewall's witness is
+// passive.
+class MixedDeeds : public testing::TestWithParam<int> {
+ protected:
+  void send(Nanos time) {
+    chain_.send([this](uint32_t) { return PlayedChain::packet(sent_++); }, 2 * kMillisecond, time);
+  }
+
+  void modify() {
+    ++done_["tagger>firewall"];
+    chain_.play = [this, changed = sent_](size_t hop, Datagram datagram) {
+      if (hop != 0 || PlayedChain::serial(datagram) != changed) return false;
+      alter_frame(datagram);
+      chain_.deliver(hop, datagram);
+      return true;
+    };
+  }
+
+  void inject() {
+    ++done_["ids>dpi"];
+    chain_.deliver(4, PlayedChain::packet(1'000'000 + sent_));
+  }
+
+  void replay() {
+    ++done_["dpi>exit"];
+    chain_.deliver(PlayedChain::kLastLink, PlayedChain::packet(sent_ - 10));
+  }
+
+  void miss_at_witness() {
+    chain_.misses = [left = 1]() mutable { return left-- > 0; };
+  }
+
+  void miss_at_tagger() {
+    const Nanos now = chain_.tap(0).now();
+    chain_.tap(0).program<SimTap>()->tap().add_lapse(
+        {tap::Lapse::Kind::kUnlogged, tap::Side::kIn, now, now, 1, 1});
+    chain_.deliver(0, PlayedChain::packet(2'000'000 + sent_));
+  }
+
+  // By place, without sequels.
+  PlayedChain::Counts told() {
+    send(10 * kSecond);
+    chain_.findings();
+    PlayedChain::Counts told;
+    for (const Verdict& verdict : chain_.saved().verdicts) {
+      for (const Finding& found : verdict.findings) told[found.where] += found.packets;
+    }
+    return told;
+  }
+
+  PlayedChain chain_{static_cast<uint64_t>(GetParam() + 1), {}, [](pb::Chain& settings) {
+                       settings.mutable_functions(0)->mutable_witness()->add_points("in:tx");
+                       settings.mutable_functions(0)->mutable_witness()->add_points("out:rx");
+                     }};
+  PlayedChain::Counts done_;
+  uint32_t sent_ = 0;
+};
+INSTANTIATE_TEST_SUITE_P(, MixedDeeds, testing::Range(0, 24));
+
+// The injection is taken for the other half of a packet that is then excused, or that comes out late.
+TEST_P(MixedDeeds, N6650_AChangeIsToldOnceAfterAFalsePairing) {
+  send(6 * kSecond);
+  give_up(*chain_.verifier);
+  send(200 * kMillisecond);
+  if (GetParam() % 2 == 0) {
+    miss_at_witness();
+  } else {
+    chain_.play = [this, held = sent_](size_t hop, const Datagram& datagram) {
+      if (hop != 2 || PlayedChain::serial(datagram) != held) return false;
+      chain_.deliver(hop, datagram, 2500 * kMillisecond);
+      return true;
+    };
+  }
+  send(100 * kMillisecond);
+  inject();
+  send((3500 + 150 * GetParam()) * kMillisecond);
+  modify();
+  EXPECT_EQ(told()["tagger>firewall"], 1);
+}
+
+TEST_P(MixedDeeds, N6650_NoneIsCountedTwiceAtSeams) {
+  sim::Dice dice(GetParam());
+  send(6 * kSecond);
+  for (int step = 0; step < 400; ++step) {
+    if (step % 130 == 30) give_up(*chain_.verifier);
+    if (GetParam() % 2 == 0 && dice.chance(0.005)) chain_.verifier->restart();
+    if (GetParam() % 3 == 0 && dice.chance(0.01)) chain_.verifier->set_disk_time(dice.between(0, kSecond));
+    if (GetParam() % 4 == 1 && dice.chance(0.01))
+      chain_.tap(dice.below(2)).step_wall(dice.between(-50 * kMillisecond, 50 * kMillisecond));
+    if (dice.chance(0.04)) modify();
+    if (dice.chance(0.03)) inject();
+    if (dice.chance(0.03)) replay();
+    if (GetParam() >= 8 && dice.chance(0.015)) miss_at_witness();
+    if (GetParam() >= 16 && dice.chance(0.01)) miss_at_tagger();
+    send(100 * kMillisecond);
+  }
+  chain_.verifier->set_disk_time(kMillisecond);
+  const PlayedChain::Counts all = told();
+  EXPECT_THAT(all, testing::Not(IsEmpty()));
+  for (const auto& [where, packets] : all) EXPECT_LE(packets, done_[where]) << where;
+}
+
 // A witness misses two packets a second.
 TEST(CoarseLapses, N4781_HideNoMoreDropsThanTheyLostPackets) {
   PlayedChain chain(1, {}, [](pb::Chain& settings) {
