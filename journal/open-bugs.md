@@ -4,7 +4,21 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 
 ## Tenants' packets are harmed
 
+- [N6551](bugs/N6551-a-stall-spreads-to-other-cpus.md): A CPU that stalls with held frames stops each CPU that their connections move to, for up to a second.
+- [N6553](bugs/N6553-moving-connections-are-overtaken.md): Connections that keep changing their CPUs can still put their chain's packets out of order, now and then in silence.
+- [N6554](bugs/N6554-cpus-freeze-beside-another-tagger.md): With several taggers on the same CPUs, connections that keep changing CPU still stop them for a second.
+- [N6555](bugs/N6555-end-of-a-full-spell-is-overtaken.md): At a `tx` point, packets of a sender that keeps its CPU now and then overtake all that a long spell holds.
 - [U23](bugs/U23-busy-kernel-tagger-adds-6.md): A busy kernel tagger adds 6.7 to 8.6 ms at p99 against a max_delay of 3, and a shared train holds other tenants' packets, even with carries = "none".
+
+## Tampering reads clean, or gets no finding
+
+- [N5250](bugs/N5250-junk-blinds-taps-before-its-link.md): Junk that overloads one tap can make the taps before its link shed the chain too, so drops there get no finding.
+- [N6501](bugs/N6501-filters-stay-full-at-a-higher-rate.md): Above about 2.2 million packets/s on one chain, a firewall in the kernel can inject with no finding until its witness is sure of all names.
+
+## Other wrong answers
+
+- [N6603](bugs/N6603-whole-ledger-stands-still.md): if a whole verdict group stands still unawares while a verifier is cut off, its stale chains read as current.
+- [N6650](bugs/N6650-count-tells-a-change-twice.md): while a chain is counted, one changed packet may be told as two deeds.
 
 ## Crashes and hangs
 
@@ -12,7 +26,6 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 
 ## Late answers
 
-- [G5](bugs/G5-wrong-verdicts-under-plain-overload.md): Two overloaded runs ended with 128,709 and 982 packets that had no verdict, and nobody checked that one came.
 - [K55](bugs/K55-full-width.md): with 6,000 servers on 1,000 machines the cluster fell behind.
 - [K56](bugs/K56-overload-collapses.md): an overloaded server loses nearly all its coverage, not only the excess.
 - [K57](bugs/K57-unknown-or-behind-after-faults.md): Under faults, blocks are rarely of unknown contents, or readers behind, for too long afterwards.
@@ -23,8 +36,9 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 - [K93](bugs/K93-busy-ledger-costs-neighbours.md): a busy ledger node, or another tenant's heavy chain, can make a tenant read as behind for moments.
 - [N1745](bugs/N1745-control-past-its-size.md): group 0 cannot add 160,000 chains, and a lost zone moves a few needlessly.
 - [N1812](bugs/N1812-one-verifier-falls-behind-500000-flows.md): One verifier falls behind 500,000 flows.
-- [N1910](bugs/N1910-apply-stalls-group-0.md): an `apply` that touches many busy taps in the kernel costs group 0 its leader.
 - [N2924](bugs/N2924-overload-costs-neighbours-coverage.md): Beside a lasting flood, other tenants keep 80 to 100% of their timely coverage, where they should keep 99%.
+- [N6605](bugs/N6605-idle-chain-behind-once.md): one read called an idle chain behind, with no fault staged.
+- [P27](bugs/P27-drain-after-new-keys.md): draining thousands of chains after new keys skips their backlogs.
 - [U30](bugs/U30-750-servers-outside-faults-timely.md): On 750 servers, outside faults, timely coverage was 92.4% and 0.6% of verdicts took over 2 s.
 
 ## Needlessly unverifiable
@@ -66,6 +80,7 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 - [N1811](bugs/N1811-injection-leaves-its-block-under-overload.md): Under overload, an injection can leave its block.
 - [N3461](bugs/N3461-key-then-path-uncounts-injections.md): After one lost packet, a new key and then a new path, injections on any hop are shown as sequels with `packets: 0`.
 - [N6103](bugs/N6103-one-reorder-after-a-kill.md): One run of a test that kills the tagger during a long spell delivered a connection out of order.
+- [N6604](bugs/N6604-keepalive-uncounted-after-failover.md): after faults of verifiers, a harmed keepalive was told only as a sequel.
 - [U16](bugs/U16-about-30-s-after-upgrade.md): For about 30 s after an upgrade, a lost core or a move under tampering, real deeds are shown as sequels with packets: 0 and not counted.
 - [U42](bugs/U42-upgrade-raises-up-five-coverage.md): An upgrade raises up to five coverage_lost incidents a chain, and two restarts of 2 s within 30 s make a warning.
 - [U44](bugs/U44-tagger-tcx-program-stays-good.md): A tagger's tcx program stays for good on an interface that moves to another namespace.
@@ -85,5 +100,6 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 - [N5000](bugs/N5000-heavy-cgroup-test-fails-under-load.md): `N1391_OnlyAHeavyCgroupStopsTheHolds` often fails at `rx` on a loaded emulator.
 - [N5201](bugs/N5201-checker-lacks-the-lone-clock.md): About one simulated seed in 1,000 fails with `finding_missing`, since the checker does not know N3381's limit.
 - [N5803](bugs/N5803-pilot-loses-its-first-second.md): `Pilot_everything` once lost its first 0.8 s of packets on the last link, and failed on the `drop`.
+- [N6502](bugs/N6502-checker-ignores-unknown-dates.md): A simulated seed fails with `block_skipped_or_misnumbered`, since the checker goes by the dates of a record that has `dates_unknown`.
 - [U18](bugs/U18-two-starved-live-runs-each.md): Two starved live runs each had one wrong verdict about a drop that was never traced.
 - [U46](bugs/U46-checkers-keep-excuses-wider-than.md): The checkers keep excuses that are wider than their proofs or the promises.
