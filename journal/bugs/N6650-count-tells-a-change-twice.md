@@ -20,7 +20,9 @@ In 22 of 24 seeds the first link was told of more deeds than it did, as 26 for 1
 
 **The price.** An injection within 10 s after a drop, or after a packet that a tap missed, may be marked as a sequel. It is still told at its hop, and counts in the incident.
 
-**What is left.** All three causes are mended. It stays open since nothing shows that the bench's run had one of them: the bench has not been run again, and the sweep has no full ring and no shedding.
+**What is left.** Those three causes are mended, but 2 of 324 seeds (175 and 216) still tell the first link of one deed too many. Both have lapses, and neither is traced.
+In both, a core tells an `inject` just before the first count, and a core long after it tells a stray `drop` whose time reaches back before that.
+Nor does anything show that the bench's run had one of the three: the bench has not been run again, and the sweep has no full ring and no shedding.
 By the code, a drop is also told as a deed if the core had told its extra half before the checkpoint, and had not yet missed the packet. That was not reproduced.
 
-**Test.** `MixedDeeds.N6650_*`.
+**Test.** `MixedDeeds.N6650_*`, and `RareMixedDeeds.Open_N6650_*` for what is left.

@@ -541,6 +541,25 @@ class MixedDeeds : public testing::TestWithParam<int> {
     chain_.deliver(0, PlayedChain::packet(2'000'000 + sent_));
   }
 
+  void play_through_seams() {
+    sim::Dice dice(GetParam());
+    send(6 * kSecond);
+    for (int step = 0; step < 400; ++step) {
+      if (step % 130 == 30) give_up(*chain_.verifier);
+      if (GetParam() % 2 == 0 && dice.chance(0.005)) chain_.verifier->restart();
+      if (GetParam() % 3 == 0 && dice.chance(0.01)) chain_.verifier->set_disk_time(dice.between(0, kSecond));
+      if (GetParam() % 4 == 1 && dice.chance(0.01))
+        chain_.tap(dice.below(2)).step_wall(dice.between(-50 * kMillisecond, 50 * kMillisecond));
+      if (dice.chance(0.04)) modify();
+      if (dice.chance(0.03)) inject();
+      if (dice.chance(0.03)) replay();
+      if (GetParam() >= 8 && dice.chance(0.015)) miss_at_witness();
+      if (GetParam() >= 16 && dice.chance(0.01)) miss_at_tagger();
+      send(100 * kMillisecond);
+    }
+    chain_.verifier->set_disk_time(kMillisecond);
+  }
+
   // By place, without sequels.
   PlayedChain::Counts told() {
     send(10 * kSecond);
@@ -583,25 +602,19 @@ TEST_P(MixedDeeds, N6650_AChangeIsToldOnceAfterAFalsePairing) {
 }
 
 TEST_P(MixedDeeds, N6650_NoneIsCountedTwiceAtSeams) {
-  sim::Dice dice(GetParam());
-  send(6 * kSecond);
-  for (int step = 0; step < 400; ++step) {
-    if (step % 130 == 30) give_up(*chain_.verifier);
-    if (GetParam() % 2 == 0 && dice.chance(0.005)) chain_.verifier->restart();
-    if (GetParam() % 3 == 0 && dice.chance(0.01)) chain_.verifier->set_disk_time(dice.between(0, kSecond));
-    if (GetParam() % 4 == 1 && dice.chance(0.01))
-      chain_.tap(dice.below(2)).step_wall(dice.between(-50 * kMillisecond, 50 * kMillisecond));
-    if (dice.chance(0.04)) modify();
-    if (dice.chance(0.03)) inject();
-    if (dice.chance(0.03)) replay();
-    if (GetParam() >= 8 && dice.chance(0.015)) miss_at_witness();
-    if (GetParam() >= 16 && dice.chance(0.01)) miss_at_tagger();
-    send(100 * kMillisecond);
-  }
-  chain_.verifier->set_disk_time(kMillisecond);
+  play_through_seams();
   const PlayedChain::Counts all = told();
   EXPECT_THAT(all, testing::Not(IsEmpty()));
   for (const auto& [where, packets] : all) EXPECT_LE(packets, done_[where]) << where;
+}
+
+class RareMixedDeeds : public MixedDeeds {};
+INSTANTIATE_TEST_SUITE_P(, RareMixedDeeds, testing::Values(175, 216));
+
+TEST_P(RareMixedDeeds, Open_N6650_NoneIsCountedTwiceAtSeams) {
+  play_through_seams();
+  const uint64_t packets = told()["tagger>firewall"];
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(packets, done_["tagger>firewall"]), "");
 }
 
 // A witness misses two packets a second.
