@@ -111,3 +111,8 @@ It is still laxer than the promises in three ways. It does not know when a packe
 - **A new device is used after 0.1 to 0.5 s.** With no wait at a migration, coverage in 20 s was 62% (N4692).
 
 Our first checker was wrong three ways: it ignored sequels, took no drop and injection for a `modify`, and paired greedily.
+
+## Three at once
+
+Three five-minute runs shared one otherwise idle machine at 96853f92, on 8 cores each, while the cloud stole some of its time. Seeds 201 to 203 covered 94.1 to 96.2%, and left 11 of 3,776 deeds untold. None stayed healthy, and none had a wrong verdict or a needless critical incident.
+The three share Linux's lock on all interfaces, so this is likely [N5304](bugs/N5304-taps-stall-at-a-port-change.md).

@@ -34,3 +34,4 @@ No finding was false, no harmed block was clean and no verdict was lost. In the 
 Nearly all that was not covered is `timing_noise`. The taggers answer with longer and more frequent holds, and so hold six times as many packets. A longer `max_delay` bought under one point.
 
 So this network is much harder than a real one, and its coverage says how the channel degrades, and not what a data centre would see.
+The reordering may be the product's or the lab's: [N5600](bugs/N5600-wrong-verdicts-once-in-singles.md) found both.

@@ -69,7 +69,9 @@ The old build had all but four heavy chains current after 4.9 s, and those gaine
 - By reading: a heavy chain steps again if any tap's news came during its step. Once the thread is slow that is always so, and each hop of a verdict then waits for 512 more steps.
 - An heir decided 515,000 verdicts by 2.0 s there, four times as many as on 32 cores. So more threads may themselves cost, in page faults or locks.
 
-A second try (fe1065a9, beside the main line) is untimed: no step unless a sweep asks for one, one wake-up for all the jobs of a sweep, no wait before a large write, and 8 and 4 threads.
+A second try (fe1065a9, beside the main line) takes no step unless a sweep asks for one, wakes once for all the jobs of a sweep, does not wait before a large write, and has 8 and 4 threads.
+Laid on 96853f92, as e1c7bcb7, it was behind for 12.5, 12.4 and **5.2** s at full size, against 14.7, 15.6 and 11.5 in turn. The cloud stole time in all those runs but the one of 5.2 s, whose slowest verdict with no fault took 1.8 s. It is untested, so it is not in the tree.
+The worst of the old build's runs, with seed 21, also had one untrue chain, 3 changed verdicts and 656 marginal ones. Its details were not kept. A chain that is only counted gives the first two, but we do not know that this one was.
 Next we would give a chain several batches on their way, spread the ledgers' leaders and reads, and only then spill.
 
 ## What stood in the way at half the size

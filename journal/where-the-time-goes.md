@@ -92,3 +92,32 @@ The leaner plans held no fewer packets here, though they did on four servers ([h
 
 At 1170c9c7, in three runs with no old version between them, a busy server in trains covered 120, 103 and 107 thousand a core (76 to 98 at ee3e5331, on another machine). [The manual](../docs/performance.md#real-clients) has the clients and the overload from the same runs.
 Full-speed TCP read 0, 52 and 56% clean in three runs of six, which we have not traced.
+
+## After the second
+
+These are three alternating runs of ee3e5331 and 86f753ec, on 32 idle EPYC cores, with no wrong verdict. The full size was again not run: it is kept for the run with faults. [Thirty machines](reference-placement.md) were, before this work.
+
+| | ee3e5331 | 86f753ec | The limit |
+|---|---|---|---|
+| 20 typical servers, with three witness nodes each: thousands covered a core | 26.7, 30.7, 25.7 | 39.9, 43.1, 39.3 | About 160 |
+| With one | | 44.6, 43.9, 47.3 | |
+| Cores, in the median, with three: programs; taps; verifiers; ledgers | 0.99; 1.34; 0.62; 0.18 | 0.55; 0.96; 0.37; 0.17 | 0.10; 0.41; 0.01 |
+| Packets held, %, with three; with one | 4.4, 4.0, 4.5 | **10.8**, 3.1, 3.3; 4.0, 2.9, 3.2 | |
+| 100,000 single packets/s: thousands a core | 61, 76, 65 | 86, 103, 94 | 400 |
+| 300,000 in trains | 96, 106, 95 | 122, 131, 109 | 400 |
+
+So the product's own gain on a typical server is about a half, and the lab's one witness node adds a tenth. It is still 3.5 times its limit, and [its taps are nearly half of it](fewer-wake-ups.md).
+**Two of the clients' figures got worse,** and we have not traced them. TCP beside a carrier keeps 49 to 60% of its rate, where it kept 71 to 77 while it overflowed the rings. A lone UDP flood read 53 and 60% clean in two runs of three.
+
+**Stolen time, on real programs.** These are timely coverage in %, at eba5e3e6 and 7a7215c8 in turns, which differ in no work on this. The cloud stole time of its own, so the runs are sorted by how long the machine's CPUs waited for it.
+
+| The CPUs waited, s | 0.4 | 11 | 49 | 174 | 302 | 466 |
+|---|---|---|---|---|---|---|
+| Typical, `--steal 0.1` | 99.9 | 99.0 | 99.0 | 98.9 | 100 | 56 |
+| Typical, `--steal 0.33` | 98.6 | 99.7 | 93 | 91 | 25 | 30 |
+| Single packets, 0.1 | 97.5 | 100 | 100 | 100 | 99.1 | 100 |
+| Trains, 0.1 | 95.6 | 99.7 | 99.4 | 1.4 | 1.5 | 4.7 |
+| Three busy servers, none | 99.2 | 98.9 | 0 | 0 | 98.7 | 0.1 |
+
+Every deed was told, but for 12 that overflowing taps excused. With a third stolen, readers were current within 2.1 s. Servers that take trains do not degrade gently: past some point all their verdicts are late at once.
+Three of eba5e3e6's runs reordered a packet or two ([N5600](bugs/N5600-wrong-verdicts-once-in-singles.md)), and one of 7a7215c8's told a deed twice ([N6650](bugs/N6650-count-tells-a-change-twice.md)).
