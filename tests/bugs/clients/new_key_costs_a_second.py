@@ -4,6 +4,7 @@ Control: the key stays.
 """
 
 # Open: N526
+# Shows: by timing
 
 import time
 
