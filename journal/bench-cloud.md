@@ -116,3 +116,6 @@ Our first checker was wrong three ways: it ignored sequels, took no drop and inj
 
 Three five-minute runs shared one otherwise idle machine at 96853f92, on 8 cores each, while the cloud stole some of its time. Seeds 201 to 203 covered 94.1 to 96.2%, and left 11 of 3,776 deeds untold. None stayed healthy, and none had a wrong verdict or a needless critical incident.
 The three share Linux's lock on all interfaces, so this is likely [N5304](bugs/N5304-taps-stall-at-a-port-change.md).
+
+Alone on such a machine, at aed389eb, seed 301 covered 99.4%, told all 1,124 deeds and stayed healthy, but counted one wrong verdict ([N6700](bugs/N6700-wrong-verdict-once-in-bench-cloud.md)).
+Two more of that seed, side by side, had none. They covered 99.1 and 97.9%, left one deed untold, and were `STUCK` for moments.

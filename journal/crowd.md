@@ -46,3 +46,12 @@ The chains now have points in the kernel, and workers put and delete ports throu
 With 2,400 servers, 200 changes a second left 100% of verdicts within 2 s in two runs, and a change took 158 and 201 ms at p99. The points also made N1910 show at once.
 
 6,000 servers do not fit in 12 cores of a loaded machine. That run took 78 s to add its chains, saved 227,000 verdicts a second, and was current 6.5 and 3.4 s after its first two faults. We stopped it at 290 s, before it gave its share of timely verdicts.
+
+## With deferred saves, at full size
+
+One run each at aed389eb, on 32 cores that ran nothing else. Their CPUs waited 88 and 142 s for the cloud.
+
+`bench crowd --servers 6000 --chains 40000` had all of its 165,060 timed verdicts within 2 s, with a p99 of 0.69 s, beside 200 port changes a second. No verdict was lost, and no move was needless. Ledgers and gateways took 12.0 cores for 240,000 verdicts a second.
+Readers were current within 2.2 s of each fault but the cold start, which took 11.3 s, against a target of 5. After a lost zone the last chain was claimed in 10.6 s. At 96853f92, before that work, the same run failed while it added its chains, though the cloud then took five times as much.
+
+With 25,000 agents and `--applies 4`, joining took 52 s, and the 160,000 chains had not been added when we stopped it after 200 s in all. So N1745 stays open.

@@ -19,6 +19,7 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 
 - [N6603](bugs/N6603-whole-ledger-stands-still.md): if a whole verdict group stands still unawares while a verifier is cut off, its stale chains read as current.
 - [N6650](bugs/N6650-count-tells-a-change-twice.md): while a chain is counted, one changed packet may be told as two deeds.
+- [N6700](bugs/N6700-wrong-verdict-once-in-bench-cloud.md): One run of `bench cloud` counted a wrong verdict, and its details were not kept.
 
 ## Crashes and hangs
 
@@ -101,5 +102,6 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 - [N5201](bugs/N5201-checker-lacks-the-lone-clock.md): About one simulated seed in 1,000 fails with `finding_missing`, since the checker does not know N3381's limit.
 - [N5803](bugs/N5803-pilot-loses-its-first-second.md): `Pilot_everything` once lost its first 0.8 s of packets on the last link, and failed on the `drop`.
 - [N6502](bugs/N6502-checker-ignores-unknown-dates.md): A simulated seed fails with `block_skipped_or_misnumbered`, since the checker goes by the dates of a record that has `dates_unknown`.
+- [N6701](bugs/N6701-late-cpu-test-distrusts-on-old-kernel.md): On an emulated Linux 6.1, `N2581_ALateCpuKeepsTheQueueThatAnotherJoins` often finds a harm at `rx`, so `make test-kernel` fails.
 - [U18](bugs/U18-two-starved-live-runs-each.md): Two starved live runs each had one wrong verdict about a drop that was never traced.
 - [U46](bugs/U46-checkers-keep-excuses-wider-than.md): The checkers keep excuses that are wider than their proofs or the promises.
