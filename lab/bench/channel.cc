@@ -3,6 +3,7 @@
 #include <chrono>
 #include <mutex>
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <thread>
 
 #include "base/text.h"
@@ -183,6 +184,7 @@ void describe_rivals(const ChannelOptions& options, Report& report) {
 // The simulation is told the truth about every packet, so it could hardly call honest traffic tampered. This
 // sends some calls through the real taps and verifier as well. Returns how many of their verdicts are wrong.
 uint64_t check_real_verifier(const ChannelOptions& options, Report& report) {
+  constexpr int kExamples = 10;
   Rig::Settings settings{.seed = options.seed,
                          .rate = 10 * kCallRate,
                          .shares = {.dns = 0, .rtp = 1, .tcp = 0},
@@ -192,7 +194,8 @@ uint64_t check_real_verifier(const ChannelOptions& options, Report& report) {
   Rig rig(settings);
   rig.run_traffic(kVerifierTime);
   const Audit audit = rig.finish();
-  for (const std::string& wrong : audit.wrong) fmt::print(stderr, "wrong: {}\n", wrong);
+  for (const std::string& wrong : audit.wrong | std::views::take(kExamples))
+    report["examples"].push_back(wrong);
   report["false_tampered"] = report["false_tampered"].get<uint64_t>() +
                              std::ranges::count(rig.verdicts(), Outcome::kTampered, &Verdict::outcome);
   report["real_verifier_blocks"] = audit.blocks;

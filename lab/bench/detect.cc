@@ -7,6 +7,7 @@
 
 #include "base/verdict_text.h"
 #include "cli/commands.h"
+#include "lab/check/examples.h"
 #include "lab/rig/rig.h"
 
 namespace cw::lab {
@@ -135,8 +136,7 @@ Score run(const Scenario& scenario, const DetectOptions& options) {
       score.blocks += audit.blocks;
       for (size_t kind = 0; kind < audit.acts.size(); ++kind) score.acts[kind] += audit.acts[kind];
       for (const std::string& wrong : audit.wrong) {
-        score.wrong.push_back(
-            fmt::format("{}, seed {}, rate {}: {}", scenario.name, settings.seed, settings.rate, wrong));
+        score.wrong.push_back(fmt::format("seed {}, rate {}: {}", settings.seed, settings.rate, wrong));
       }
     }
   };
@@ -153,6 +153,7 @@ Result<int> run_all(const DetectOptions& options) {
   nlohmann::ordered_json report;
   Audit::Acts all;
   uint64_t wrong = 0;
+  std::vector<std::string> examples;
   for (const Scenario& scenario : scenarios(*trace)) {
     if (!options.only.empty() && scenario.name != options.only) continue;
     const Score score = run(scenario, options);
@@ -166,8 +167,7 @@ Result<int> run_all(const DetectOptions& options) {
                                                             {"cancelled", acts.cancelled}};
       all += acts;
     }
-    for (size_t nth = 0; nth < std::min<size_t>(score.wrong.size(), 5); ++nth)
-      fmt::print("{}\n", score.wrong[nth]);
+    for (const std::string& line : score.wrong) keep_example(examples, scenario.name + ": " + line);
     fmt::print("{} {}\n", scenario.name, row.dump());
     wrong += score.wrong.size();
     report["scenarios"][scenario.name] = row;
@@ -177,7 +177,8 @@ Result<int> run_all(const DetectOptions& options) {
                  {"exact", all.exact},
                  {"excused", all.unknown},
                  {"cancelled", all.cancelled},
-                 {"wrong_verdicts", wrong}});
+                 {"wrong_verdicts", wrong},
+                 {"examples", examples}});
   fmt::print("{}\n", report.dump());
   return wrong == 0 ? 0 : 1;
 }

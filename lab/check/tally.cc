@@ -1,11 +1,11 @@
 #include "lab/check/tally.h"
 
+#include "lab/check/examples.h"
+
 namespace cw::lab {
 namespace {
 
 constexpr Nanos kTimelineEnd = 3600 * kSecond;
-constexpr size_t kMaxExamples = 20;
-constexpr uint64_t kExamplesOfAKind = 4;
 
 uint64_t& in_second(std::vector<uint64_t>& seconds, Nanos time) {
   const auto second = static_cast<size_t>(std::clamp<Nanos>(time, 0, kTimelineEnd) / kSecond);
@@ -21,11 +21,12 @@ void merge(nlohmann::json& total, const nlohmann::json& part, bool greatest) {
   } else if (part.is_object()) {
     for (const auto& [name, value] : part.items())
       merge(total[name], value, greatest || name.starts_with("most_"));
+  } else if (part.is_array() && !part.empty() && part[0].is_string()) {
+    auto examples = total.get<std::vector<std::string>>();
+    for (const nlohmann::json& example : part) keep_example(examples, example.get<std::string>());
+    total = examples;
   } else if (part.is_array()) {
-    for (size_t i = 0; i < part.size(); ++i) {
-      if (!part[i].is_string()) merge(total[i], part[i], greatest);
-      if (part[i].is_string() && total.size() < kMaxExamples) total.push_back(part[i]);
-    }
+    for (size_t i = 0; i < part.size(); ++i) merge(total[i], part[i], greatest);
   } else if (greatest) {
     total = std::max(total, part);
   } else if (part.is_number_float()) {
@@ -39,7 +40,7 @@ void merge(nlohmann::json& total, const nlohmann::json& part, bool greatest) {
 
 void Tally::violation(const std::string& name, const std::string& example, uint64_t count) {
   if (count == 0) return;
-  if (violations[name] < kExamplesOfAKind) examples.push_back(name + ": " + example);
+  keep_example(examples, name + ": " + example);
   violations[name] += count;
 }
 

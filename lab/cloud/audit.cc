@@ -209,19 +209,19 @@ class Auditor {
           harm.cause == Harm::Cause::kDeed && claim != nullptr && claim->is_sequel ? 1 : 0;
       if (claim != nullptr || harm.cause == Harm::Cause::kSequel) continue;
       if (harm.cause == Harm::Cause::kDeed) audit_.untold.push_back(describe(harm));
-      if (!is_in_gap(harm.time)) audit_.wrong.push_back("nothing tells of " + describe(harm));
+      if (!is_in_gap(harm.time)) audit_.wrong.push_back("nothing tells of it: " + describe(harm));
     }
     const uint64_t sent = truth_.sent.size();
     audit_.unjudged = sent - std::min(sent, judged_);
     const auto in_gaps = std::ranges::count_if(truth_.sent, [&](Nanos time) { return is_in_gap(time); });
     if (judged_ > sent || std::cmp_greater(audit_.unjudged, in_gaps))
-      audit_.wrong.push_back(fmt::format("verdicts count {} packets of {}", judged_, sent));
+      audit_.wrong.push_back(fmt::format("miscounted: verdicts count {} packets of {}", judged_, sent));
     return std::move(audit_);
   }
 
  private:
   void condemn(const Verdict& verdict, std::string_view why) {
-    audit_.wrong.push_back(fmt::format("{}: {}", format_line("web", verdict, false), why));
+    audit_.wrong.push_back(fmt::format("{}: {}", why, format_line("web", verdict, false)));
   }
 
   void check_unharmed(const Verdict& verdict) {
@@ -231,7 +231,7 @@ class Auditor {
     for (const Harm& harm : truth_.harms) {
       if (harm.kind != Kind::kInject && harm.time > verdict.first_time + kStamping &&
           harm.time < verdict.last_time - kStamping && harm.connection == connections_.at(flow))
-        condemn(verdict, "it holds " + describe(harm));
+        condemn(verdict, "it holds a harm: " + describe(harm));
     }
   }
 

@@ -4,6 +4,7 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
+#include "lab/check/examples.h"
 #include "lab/cloud/orchestrator.h"
 #include "lab/commands/flags.h"
 #include "lab/commands/local_run.h"
@@ -21,11 +22,11 @@ constexpr Nanos kLogsAreNew = 4 * kSecond;  // For 3 s after a log begins, extra
 constexpr Nanos kLastVerdicts = 8 * kSecond;
 constexpr Nanos kCatchingUp = 30 * kSecond;
 constexpr Nanos kAskStatusEvery = 250 * kMillisecond;
-constexpr size_t kExamples = 10;
 
-void print_examples(std::string_view label, const std::vector<std::string>& all) {
-  for (const std::string& line : std::span(all).first(std::min(all.size(), kExamples)))
-    fmt::print(stderr, "{}: {}\n", label, line);
+std::vector<std::string> examples_of(std::string_view label, const std::vector<std::string>& all) {
+  std::vector<std::string> examples;
+  for (const std::string& line : all) lab::keep_example(examples, fmt::format("{}{}", label, line));
+  return examples;
 }
 
 // What `status` said whenever that changed to something other than healthy.
@@ -103,7 +104,7 @@ struct BenchCloud {
                                  [&](const std::string& chain, lab::Heard heard) {
                                    if (*log) (*log)(chain, heard);
                                    if (heard.what == lab::Heard::What::kGarbled)
-                                     seen.garbled.push_back(heard.problem);
+                                     seen.garbled.push_back("garbled: " + heard.problem);
                                    if (heard.what == lab::Heard::What::kVerdict)
                                      seen.verdicts.push_back(std::move(heard));
                                  });
@@ -124,29 +125,30 @@ struct BenchCloud {
   int report(const Seen& seen) const {
     Audit found = audit(seen.truth, seen.verdicts, seen.incidents);
     found.wrong.insert(found.wrong.end(), seen.garbled.begin(), seen.garbled.end());
-    print_examples("wrong", found.wrong);
-    print_examples("untold", found.untold);
-    print_examples("critical without a deed", found.incidents_without_deed);
-    print_examples("status", seen.complaints);
     uint64_t changes = 0;
     for (const auto& [name, count] : seen.changes) changes += count;
     const size_t packets = seen.truth.sent.size();
-    lab::print_figures({{"seed", seed},
-                        {"port_changes", changes},
-                        {"port_changes_by_kind", seen.changes},
-                        {"packets", packets},
-                        {"packets_by_outcome", found.packets_by_outcome},
-                        {"packets_without_verdict", found.unjudged},
-                        {"timely_coverage", static_cast<double>(found.timely) / std::max<double>(packets, 1)},
-                        {"deeds", found.deeds},
-                        {"deeds_told", found.deeds - found.untold.size()},
-                        {"deeds_told_as_sequels", found.deeds_as_sequels},
-                        {"lost_or_copied_by_port_changes", seen.truth.harms.size() - found.deeds},
-                        {"critical_incidents", seen.incidents.size()},
-                        {"critical_incidents_without_deed", found.incidents_without_deed.size()},
-                        {"wrong_verdicts", found.wrong.size()},
-                        {"status_stayed_healthy", seen.complaints.empty()}},
-                       local.json);
+    lab::print_figures(
+        {{"seed", seed},
+         {"port_changes", changes},
+         {"port_changes_by_kind", seen.changes},
+         {"packets", packets},
+         {"packets_by_outcome", found.packets_by_outcome},
+         {"packets_without_verdict", found.unjudged},
+         {"timely_coverage", static_cast<double>(found.timely) / std::max<double>(packets, 1)},
+         {"deeds", found.deeds},
+         {"deeds_told", found.deeds - found.untold.size()},
+         {"deeds_told_as_sequels", found.deeds_as_sequels},
+         {"lost_or_copied_by_port_changes", seen.truth.harms.size() - found.deeds},
+         {"critical_incidents", seen.incidents.size()},
+         {"critical_incidents_without_deed", found.incidents_without_deed.size()},
+         {"wrong_verdicts", found.wrong.size()},
+         {"status_stayed_healthy", seen.complaints.empty()},
+         {"examples", examples_of("", found.wrong)},
+         {"untold", examples_of("untold: ", found.untold)},
+         {"without_deed", examples_of("critical without a deed: ", found.incidents_without_deed)},
+         {"complaints", examples_of("status: ", seen.complaints)}},
+        local.json);
     return found.wrong.empty() ? 0 : 1;
   }
 

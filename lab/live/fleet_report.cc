@@ -18,6 +18,9 @@ FleetResult merge_reports(HostReports reports, const CausedFaults& faults) {
   };
   for (auto& [host, report] : reports) {
     Summary& summary = report.summary;
+    for (Tally* tally : {&summary.local, &summary.spread, &summary.severed, &summary.flooding}) {
+      for (std::string& example : tally->examples) example += fmt::format(" (seen on {})", host);
+    }
     if (!std::ranges::all_of(report.spread_over, lasted)) std::swap(summary.spread, summary.severed);
     if (!lasted(host)) summary.add({.severed = std::exchange(summary.local, {})});
     total.add(summary);

@@ -1223,6 +1223,17 @@ TEST(Tally, FiguresOutsideAFaultLeaveOutItsMarginsAndNoMore) {
   EXPECT_EQ(figures_outside({{9, 9}, {10, 16}}, tally)["timely_coverage"], 1);
 }
 
+TEST(Tally, ACommonViolationLeavesRoomForARareOnesExample) {
+  nlohmann::json total;
+  for (int host = 0; host < 100; ++host) {
+    Tally part;
+    part.violation(host == 99 ? "false_clean" : "block_skipped", "here");
+    add_up(total, part);
+  }
+  EXPECT_THAT(total.get<Tally>().examples,
+              testing::AllOf(testing::SizeIs(5), testing::Contains("false_clean: here")));
+}
+
 TEST(Tally, MergesThroughJson) {
   Tally first{.offered = 3, .reported = {{"drop", 1}}};
   Tally second{.offered = 4, .reported = {{"drop", 2}, {"inject", 1}}};
