@@ -9,7 +9,7 @@
 #include "lab/faults/second_readers.h"
 #include "lab/live/fleet_report.h"
 #include "lab/live/founding.h"
-#include "lab/live/planned_kills.h"
+#include "lab/live/planned_faults.h"
 #include "lab/live/port_churn.h"
 #include "lab/live/testbed.h"
 #include "lab/live/verdict_log.h"
@@ -40,7 +40,7 @@ struct Fleet {
   size_t big_share = 8;
   size_t big_servers = 0;
   Nanos big_max_delay = 0;
-  KillPlan kills;
+  FaultPlan faults;
   bool audit = false;
   std::string data_dir;
 
@@ -63,12 +63,13 @@ void add_plan_flags(CLI::App& command, Fleet& fleet) {
   command.add_option("--spread", fleet.workload.spread_chains, "Chains with each function on another host");
   add_duration(command, "--spread-max-delay", fleet.workload.spread_max_delay,
                "Their max_delay, if not the other chains'");
-  add_duration(command, "--kill-verifier", fleet.kills.verifier_at,
+  add_duration(command, "--kill-verifier", fleet.faults.verifier_at,
                "When to kill the busiest server's verifier, in the measured time; 0 for never");
-  add_duration(command, "--kill-leader", fleet.kills.leader_at,
+  add_duration(command, "--kill-leader", fleet.faults.leader_at,
                "The same for the ledger node that leads group 1");
-  add_duration(command, "--kill-controller", fleet.kills.controller_at, "And the one that leads group 0");
-  add_duration(command, "--down-for", fleet.kills.down_for, "How long each of those stays down");
+  add_duration(command, "--kill-controller", fleet.faults.controller_at, "And the one that leads group 0");
+  add_duration(command, "--down-for", fleet.faults.down_for, "How long each of those stays down");
+  add_duration(command, "--reload", fleet.faults.reload_at, "When to reload every tenth host with servers");
   command
       .add_option("--port-changes", fleet.workload.port_changes,
                   "Guests that come or go each second, on each host that has chains")
@@ -232,7 +233,7 @@ Result<Summary> check_host(const Fleet& fleet, Testbed& testbed, Nanos end) {
   const Result<bool> started = start_traffic(experiment, schedule, testbed.host());
   if (!started) return started.error();
   if (*started) {
-    const PlannedKills kills(testbed, fleet.kills, fleet.schedule.measured().from);
+    const PlannedFaults faults(testbed, fleet.faults, fleet.schedule.measured().from);
     const Costs costs = testbed.measure(schedule.measured(), &experiment);
     summary = experiment.finish(fleet.patience);
     summary.costs = costs;
@@ -258,9 +259,10 @@ Status save_report(const Fleet& fleet, const Plan& plan, const Summary& summary,
                    const PortChanges& port_changes) {
   const std::string& host = fleet.shape.hosts[fleet.index];
   std::vector<FaultSpan> kills;
-  for (const Nanos at : {fleet.kills.verifier_at, fleet.kills.leader_at, fleet.kills.controller_at}) {
-    if (at > 0) kills.emplace_back(at / kSecond, (at + fleet.kills.down_for) / kSecond);
+  for (const Nanos at : {fleet.faults.verifier_at, fleet.faults.leader_at, fleet.faults.controller_at}) {
+    if (at > 0) kills.emplace_back(at / kSecond, (at + fleet.faults.down_for) / kSecond);
   }
+  if (const Nanos at = fleet.faults.reload_at; at > 0) kills.emplace_back(at / kSecond, at / kSecond + 1);
   const nlohmann::json report = HostReport{host,
                                            fleet.shape.hosts.size(),
                                            fleet.zone_of(fleet.index),

@@ -125,11 +125,23 @@ Status Testbed::install(const std::string& server, const fs::path& program) {
   return done ? supervisor.wait_ready(kStartLimit) : done;
 }
 
+Status Testbed::reload() {
+  const std::lock_guard lock(reloading_);
+  for (const auto& [program, supervisor] : supervisors_) {
+    Status done = supervisor->reload();
+    if (done) done = supervisor->wait_ready(kStartLimit);
+    if (!done) return done;
+  }
+  return {};
+}
+
 Costs Testbed::measure(MeasuredTime time, Experiment* experiment) {
   const io::Descriptor timing =
       plan_.shape.attach == Attach::kKernel ? time_kernel_programs() : io::Descriptor(-1);
   CostMeter meter([experiment] { return experiment != nullptr ? experiment->station_cpu_seconds() : 0; });
   const auto sample = [&](auto what) {
+    const std::unique_lock lock(reloading_, std::try_to_lock);
+    if (!lock) return;
     for (const node::NodeSettings& node : nodes_) (meter.*what)(node, supervisor(node.name).pid(node.name));
   };
   const auto sample_all = [&] {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+
 #include "lab/live/deed_log.h"
 #include "lab/live/experiment.h"
 #include "lab/live/slow_core.h"
@@ -33,6 +35,9 @@ class Testbed {
   // If the servers run apart: puts the program in the place of that server's, and reloads it.
   Status install(const std::string& server, const std::filesystem::path& program);
 
+  // Reloads all of this host's nodes. Only measure() may run meanwhile, and it then takes no samples.
+  Status reload();
+
   // What this host's nodes use between two of lab_now()'s times. Blocks until the second.
   Costs measure(MeasuredTime time, Experiment* experiment = nullptr);
 
@@ -57,6 +62,7 @@ class Testbed {
   std::unique_ptr<Network> network_;
   std::vector<node::NodeSettings> nodes_;
   std::map<std::filesystem::path, std::unique_ptr<node::Supervisor>> supervisors_;  // By the program.
+  std::mutex reloading_;
 };
 
 }  // namespace cw::lab

@@ -7,17 +7,18 @@
 namespace cw::lab {
 
 // Times count from the start of the measured time. 0 is never.
-struct KillPlan {
+struct FaultPlan {
   Nanos verifier_at = 0;    // The verifier of the busiest server.
   Nanos leader_at = 0;      // The ledger node that then leads the first group of verdicts.
   Nanos controller_at = 0;  // The one that leads group 0.
+  Nanos reload_at = 0;      // All nodes of every tenth host with servers.
   Nanos down_for = 20 * kSecond;
 };
 
-// Does this host's part of the kills, and prints each. Every host decides for its own nodes.
-class PlannedKills {
+// Does this host's part of the faults, and prints each. Every host decides for its own nodes.
+class PlannedFaults {
  public:
-  PlannedKills(Testbed& testbed, const KillPlan& plan, Nanos measured_from);
+  PlannedFaults(Testbed& testbed, const FaultPlan& plan, Nanos measured_from);
 
  private:
   std::vector<std::jthread> threads_;

@@ -1,4 +1,4 @@
-#include "lab/live/planned_kills.h"
+#include "lab/live/planned_faults.h"
 
 #include "base/text.h"
 #include "lab/live/cost_meter.h"
@@ -25,9 +25,17 @@ void kill_for_a_time(Testbed& testbed, Nanos time, Nanos down_for, const IsVicti
   testbed.supervisor(victim->name).restart(victim->name);
 }
 
+void reload(Testbed& testbed, Nanos time) {
+  if (time < lab_now()) return;
+  sleep_until(time);
+  const Status reloaded = testbed.reload();
+  fmt::print(stderr, "{}: {} after {}\n", testbed.host(), reloaded ? "reloaded" : reloaded.error().message,
+             format_duration(lab_now() - time));
+}
+
 }  // namespace
 
-PlannedKills::PlannedKills(Testbed& testbed, const KillPlan& plan, Nanos measured_from) {
+PlannedFaults::PlannedFaults(Testbed& testbed, const FaultPlan& plan, Nanos measured_from) {
   const IsVictim is_busiest_verifier = [server =
                                             testbed.plan().busiest_server().first->name](const auto& node) {
     return node.role == node::Role::kVerifier && node.server == server;
@@ -38,6 +46,10 @@ PlannedKills::PlannedKills(Testbed& testbed, const KillPlan& plan, Nanos measure
     if (at > 0)
       threads_.emplace_back(kill_for_a_time, std::ref(testbed), measured_from + at, plan.down_for, is_victim);
   }
+  const Shape& shape = testbed.plan().shape;
+  const size_t place = shape.place_of(testbed.host());
+  if (plan.reload_at > 0 && place >= shape.control_hosts && (place - shape.control_hosts) % 10 == 0)
+    threads_.emplace_back(reload, std::ref(testbed), measured_from + plan.reload_at);
 }
 
 }  // namespace cw::lab
