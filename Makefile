@@ -12,7 +12,7 @@ export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 
 .PHONY: all configure golden demo promtool check lint format package pilot drill clean fuzz fuzz-programs \
-  test test-programs test-most test-hooks test-finds test-unskipped test-package test-kernel \
+  test test-programs test-most test-hooks test-unskipped test-package test-kernel \
   sanitize sanitize-programs sanitize-logic sanitize-sockets sanitize-hooks
 .NOTPARALLEL:
 
@@ -53,31 +53,28 @@ test-programs: configure promtool build/unpacked/usr/sbin/rsyslogd build/oidc/no
 	@tools/install-packages test
 	cmake --build build -j $(JOBS)
 
-# The tests of the kernel's hooks have a pass to themselves, in which no two share a CPU. So have the scripts of open
-# bugs, some of which flood the machine. Each pass leaves a report of its name. `make -k` goes on after one that fails.
+# The tests of the kernel's hooks have a pass in which no two tests share a CPU. The scripts that need their own cores
+# join it. Each pass leaves a report of its name. `make -k` goes on after one that fails.
 CTEST = tools/check-disk && ctest --output-on-failure --timeout 600 --output-junit $@.xml
 KERNEL_PASS = -L '^kernel$$' -j $(shell nproc)
-test: test-most test-hooks test-finds
+test: test-most test-hooks
 
 test-most: test-programs
-	$(CTEST) --test-dir build -j $(TEST_JOBS) -LE '^(finds|kernel)$$'
+	$(CTEST) --test-dir build -j $(TEST_JOBS) -LE '^(bugs_apart|kernel)$$'
 
 test-hooks: test-programs
-	$(CTEST) --test-dir build $(KERNEL_PASS)
-
-test-finds: test-programs
-	$(CTEST) --test-dir build -j $(TEST_JOBS) -L '^finds$$'
+	$(CTEST) --test-dir build -L '^(bugs_apart|kernel)$$' -j $(shell nproc)
 
 # Before a commit: the tests that start no cluster, and the linters on what has not been pushed.
 check: SINCE ?= $(shell git merge-base HEAD '@{upstream}' 2>/dev/null || echo HEAD)
 check: test-programs lint
 	$(CTEST) --test-dir build -j $(TEST_JOBS) -E '^RestartModel\.' \
-	  -LE '^(access|bugs|cli|faults|finds|kernel|live|scripts|setup)$$'
+	  -LE '^(access|bugs|bugs_apart|cli|faults|kernel|live|scripts|setup)$$'
 	$(CTEST) --test-dir build $(KERNEL_PASS)
 
 # For a release. A test that this machine had to skip fails it.
 test-unskipped: test
-	tools/check-skips build/test-most.xml build/test-hooks.xml build/test-finds.xml
+	tools/check-skips build/test-most.xml build/test-hooks.xml
 
 # The tests of the product's libraries, under AddressSanitizer and UndefinedBehaviorSanitizer. The spin model
 # runs none of their code.

@@ -109,7 +109,7 @@ Profiles of other runs show that time spread over the core's work beside gaps, w
 
 ## Junk on the real programs
 
-`tests/finds/plane/junk_on_one_link_hides_no_drop.py` floods one link for 12 s, while the other link and the function drop 100 packets each. Each row is one run, with everything on three cores of a busy machine.
+`tests/bugs/kernel/junk_on_one_link_hides_no_drop.py` floods one link for 12 s, while the other link and the function drop 100 packets each. Each row is one run, with everything on three cores of a busy machine.
 
 | Flooded link | Junk a second | Drops told, of 200 | The taps that lost packets |
 |---|---|---|---|

@@ -114,22 +114,23 @@ foreach(script ${scenarios})
 endforeach()
 
 # See bugs/README.md.
-file(GLOB bug_scripts CONFIGURE_DEPENDS bugs/*/*.py finds/*/*.py)
+file(GLOB bug_scripts CONFIGURE_DEPENDS bugs/*/*.py)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${bug_scripts})
 foreach(script ${bug_scripts})
   cmake_path(GET script STEM stem)
-  string(REGEX REPLACE ".*/(bugs|finds)/[^/]*/[^/]*$" "\\1" label ${script})
   file(STRINGS ${script} marks REGEX "^# (Open|Fixed): ")
-  file(STRINGS ${script} needs_cores REGEX "^# Needs: cores")
+  file(STRINGS ${script} cores REGEX "^# Needs: (own )?cores")
   foreach(mark ${marks})
     string(REGEX MATCHALL "[^#: ]+" flags ${mark})
     list(POP_FRONT flags state id)
     string(JOIN "" name ${state}_${id}_${stem} ${flags})
     cluster_script(${name} ${CMAKE_CURRENT_SOURCE_DIR}/bugs/expect.sh ${state} ${script} ${flags})
-    set_tests_properties(${name} PROPERTIES LABELS ${label} ENVIRONMENT
+    set_tests_properties(${name} PROPERTIES LABELS bugs ENVIRONMENT
       "CHAINWITNESS=${CMAKE_BINARY_DIR}/chainwitness;CHAINWITNESS_LAB=${CMAKE_BINARY_DIR}/chainwitness-lab")
-    if(NOT needs_cores)
+    if(NOT cores)
       set_tests_properties(${name} PROPERTIES ${waiting_properties})
+    elseif(cores MATCHES own)  # It runs in the kernel's pass.
+      set_tests_properties(${name} PROPERTIES LABELS bugs_apart PROCESSORS 4 PROCESSOR_AFFINITY ON)
     endif()
   endforeach()
 endforeach()

@@ -43,7 +43,7 @@ Each bet divides the wealth by 1 + 5 × its odds, so all of them by at most e^(5
 - *A hop that itself drops a share of every connection at random* has no fixed bound, and no rule can give one. As that share nears 1, the logs with and without an overflow become the same. With a tenth the proof took 2 s. With half, and a policer that lost one packet
   for each 300 that were blocked, none came in 40 s.
 
-**Test.** `Overflows.N2323_*`, `LearnedLimit.*`, `OverflowWatchTest.N2323_*` and `SenderTest.N2323_*`. `FindsThemWithinItsBound*` tries the bound. The first losses show in `Overflows.N2323_TheFirstSpells*`, and at times in `tests/finds/plane/release_overflows_short_shaper.py --inside`.
+**Test.** `Overflows.N2323_*`, `LearnedLimit.*`, `OverflowWatchTest.N2323_*` and `SenderTest.N2323_*`. `FindsThemWithinItsBound*` tries the bound. The first losses show in `Overflows.N2323_TheFirstSpells*`, and at times in `tests/bugs/kernel/release_overflows_short_shaper.py --inside`.
 
 **Review of the proof,** by a second model. Accepted for the first losses, for those in flight, and for a hop that drops at random. The arithmetic of the bound holds, and the bets are fair since no wealth bets twice on a symbol.
 A tagger that restarted with no verifier had no proof, and is mended ([N5403](N5403-restarted-tagger-forgets-its-limit.md)).

@@ -10,7 +10,7 @@ With a selector on the routed function, `nat` and `may_send` did the same (1 run
 
 **Cause.** Only read. Those permissions change `routed` or `routes_rejections` in `Steering`, so `routes_like` fails, and the change is taken for a new path.
 
-**Test.** `tests/finds/history/routed_functions_permission_hides_deeds.py`, which is expected to fail.
+**Test.** `tests/bugs/history/routed_functions_permission_hides_deeds.py`, which is expected to fail.
 
 **What closed it.** N2100's fix took `routes_like` and those fields away, so no permission changes the steering. CI noticed, since the script stopped failing.
 It then passed 3 of 3 runs, failed on 518afbab, and is now marked as fixed. The cases with a selector were not run again.

@@ -10,6 +10,6 @@ There were 34 and 33 findings of `inject` (2 runs). There was none without the r
 
 **Cause.** Only read. Since N2804's fix, `steer` takes a function for a sender only of what it gets, unless `Rules::may_make`. That leaves out `retag`, though a new tag changes a packet's marks.
 
-**Test.** `tests/finds/history/restart_accuses_function_that_retags.py`, which is expected to fail.
+**Test.** `tests/bugs/history/restart_accuses_function_that_retags.py`, which is expected to fail.
 
 **Fix.** A function with `retag` counts as one that may let out a packet which it did not get. So [N3063](N3063-dead-witness-with-permission-excuses-all.md) holds for it too. The script is now marked as fixed.

@@ -16,7 +16,7 @@ Another tenant whose name has the same hash fared alike, in 2 of 2. One with ano
 
 **Fix.** None was tried. A slot that has taken little could be exempt from its tenant's share.
 
-**Test.** `tests/finds/plane/neighbours_flood_takes_quiet_chains_room.py`, also with `--alike`.
+**Test.** `tests/bugs/kernel/neighbours_flood_takes_quiet_chains_room.py`, also with `--alike`.
 
 **Fix.** A tenant's busy chains stop at five sixths of the ring. The rest of its seven eighths is for those that have taken under an eighth of what it has.
 The script passed once, and once with `--alike`, and is now marked as fixed. Two tenants whose names hash alike still share one allowance.

@@ -17,4 +17,4 @@ To do that at every tap would have brought [N2803](N2803-rejecting-unselected-pa
 
 **Cost.** A `net` with no `src` or `dst` has two keys. A frame needs no more look-ups.
 
-**Test.** `DirectedTrunkTest.N3081_*`, which failed without the fix. The tester's script then passed: `tests/finds/plane/neighbours_flood_takes_quiet_chains_room.py --towards`.
+**Test.** `DirectedTrunkTest.N3081_*`, which failed without the fix. The tester's script then passed: `tests/bugs/kernel/neighbours_flood_takes_quiet_chains_room.py --towards`.

@@ -13,6 +13,6 @@ In the random run it lasted for about 30 s from the key, on every hop.
 
 **Cause,** from reading, and not shown. A new path takes over the names of missing packets (`Leftovers::of`). One that went missing under the former key has no name under the new one, so any extra packet may be that one, come late.
 
-**Test.** `tests/finds/history/key_then_path_uncounts_injections.py`
+**Test.** `tests/bugs/history/key_then_path_uncounts_injections.py`
 
 **Its class,** by a study (a model). The verdict is `tampered`, with the right kind and hop. Only `packets` is low, and the manual calls a sequel a possible deed of its own.

@@ -3,7 +3,7 @@
 Status: fixed
 Class: CLEAN
 
-**Found by.** A developer (a model), with `tests/finds/plane/junk_on_one_link_hides_no_drop.py --first --rate 1000000`.
+**Found by.** A developer (a model), with `tests/bugs/kernel/junk_on_one_link_hides_no_drop.py --first --rate 1000000`.
 
 **How it showed.** The first link injected a million packets a second, and no tap lost any. None of the 200 drops of the function and the last link was told, and only 0.2 of the 12 million injections.
 

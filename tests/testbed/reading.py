@@ -3,6 +3,7 @@
 import collections
 import datetime
 import http.client
+import time
 
 
 def request(token, path, port=7602, body=None, timeout=60, host="127.0.0.1"):
@@ -18,6 +19,17 @@ def fetch(*arguments, **options):
             return answer.status, answer.read().decode()
     except OSError as error:
         return 0, str(error)
+
+
+def complete_verdicts(read_page):
+    """All of a chain's, once its list is complete up to now. `read_page` returns that list's first page, or None."""
+    asked = time.time()
+    while time.time() < asked + 40:
+        now, page = time.time(), read_page()
+        if page and (age := page["freshness"]["age_ms"]) is not None and not page["more"] and now - age / 1000 > asked:
+            return page["verdicts"]
+        time.sleep(0.3)
+    raise TimeoutError("the chain stayed behind")
 
 
 def seconds(stamp):

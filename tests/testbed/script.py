@@ -19,6 +19,13 @@ def isolate():
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
+def shell(*words, text=None):
+    """Runs a program, which must succeed, with `text` as its input. Returns its output."""
+    done = subprocess.run(list(map(str, words)), capture_output=True, text=True, input=text)
+    assert done.returncode == 0, (words, done.stdout, done.stderr)
+    return done.stdout
+
+
 def outcome_of(job):
     """`job` returns whether the fault stands, alone or with what it saw. Returns the exit code."""
     try:

@@ -5,18 +5,18 @@ The script plays the links and the functions. Needs root, for `unshare -n`. $CHA
 
 import json
 import socket
-import struct
 import subprocess
 import sys
 import tempfile
 import time
 
+from testbed import frames
+from testbed.frames import port_of  # noqa: F401
 from testbed.nodes import Nodes
-from testbed.reading import request, seconds  # noqa: F401
-from testbed.script import CONTROL, PROGRAM, isolate, outcome_of, paced, thread  # noqa: F401
-from testbed.traffic import checksum, listen, vxlan
+from testbed.reading import complete_verdicts, request, seconds  # noqa: F401
+from testbed.script import CONTROL, PROGRAM, isolate, outcome_of, paced, shell, thread  # noqa: F401
+from testbed.traffic import listen, vxlan
 
-ACK, RST, SYN = 0x10, 0x04, 0x02
 RAW = dict(family=socket.AF_PACKET, kind=socket.SOCK_RAW)
 VXLAN = vxlan(100)
 API, TAGGER, WITNESS, FUNCTION, EGRESS = 7602, 7100, 7200, 9000, 9100
@@ -29,30 +29,8 @@ def main(job):
     sys.exit(outcome_of(job))
 
 
-def shell(*words):
-    done = subprocess.run(list(map(str, words)), capture_output=True, text=True)
-    assert done.returncode == 0, done.stderr
-    return done.stdout
-
-
-def ip(source, proto, body, checksum_at):
-    ends = socket.inet_aton(source) + socket.inet_aton("198.19.0.1")
-    total = checksum(ends + struct.pack("!2H", proto, len(body)) + body)
-    body = body[:checksum_at] + (b"\xff\xff" if proto == 17 and total == bytes(2) else total) + body[checksum_at + 2 :]
-    head = struct.pack("!2B3H2B", 0x45, 0, 20 + len(body), 0, 0x4000, 64, proto)
-    return bytes.fromhex("020000000001 020000000002 0800") + head + checksum(head + ends) + ends + body
-
-
 def udp(source, port, payload):
-    return ip(source, 17, struct.pack("!4H", port, 53, 8 + len(payload), 0) + payload, 6)
-
-
-def tcp(source, port, seq, ack, flags, window=502):
-    return ip(source, 6, struct.pack("!2H2I2B3H", port, 443, seq, ack, 0x50, flags, window, 0, 0), 16)
-
-
-def port_of(frame):
-    return int.from_bytes(frame[34:36], "big")
+    return frames.udp(port, payload, **frames.towards_points(source))
 
 
 class Cluster(Nodes):
@@ -207,11 +185,4 @@ class Cluster(Nodes):
         return json.load(answer)
 
     def verdicts(self):
-        """All of them, once the list is complete up to now."""
-        asked = time.time()
-        while time.time() < asked + 40:
-            now, page = time.time(), self.get("/v1/chains/web/verdicts?limit=10000")
-            if (age := page["freshness"]["age_ms"]) is not None and not page["more"] and now - age / 1000 > asked:
-                return page["verdicts"]
-            time.sleep(0.3)
-        raise TimeoutError("the chain stayed behind")
+        return complete_verdicts(lambda: self.get("/v1/chains/web/verdicts?limit=10000"))

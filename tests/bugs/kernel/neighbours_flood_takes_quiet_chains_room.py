@@ -15,14 +15,12 @@ With --control it floods an address outside.
 # Fixed: N3080
 # Fixed: N3081 --towards
 # Shows: by timing
-# Needs: cores
+# Needs: own cores
 
-import signal
 import sys
 import time
 
-from harness import CONTROL, SERVER, Cluster, Job, chain, findings, main, network, paced, raw, sh, tally, trickle
-from harness import udp_frame
+from net import CONTROL, SERVER, Cluster, Job, chain, findings, main, network, paced, raw, sh, tally, trickle, udp_frame
 
 if "--towards" in sys.argv:
     TENANT, FLOODED, TARGET = "other", 1, "198.51.100.1" if CONTROL else SERVER
@@ -35,7 +33,7 @@ else:
 def flood():
     client = raw("eth0")
     heads = [udp_frame(0, f"10.{each}.0.1", TARGET, 9, bytes(1300))[:-8] for each in range(FLOODED)]
-    for turn in paced(1, 100):
+    for turn in paced(rate=100, seconds=1):
         for serial in range(400 * turn, 400 * turn + 400):
             client.send(heads[serial % FLOODED] + serial.to_bytes(8, "big"))
 
@@ -57,10 +55,10 @@ def test():
     cluster = Cluster(chains())
     Job("client", trickle, 14, 100)
     time.sleep(2)
-    cluster.nodes["witness"].send_signal(signal.SIGSTOP)
+    cluster.pause("witness")
     Job("client", flood).result()
     dropped = Job("client", trickle, 1, 20, 666).result()
-    cluster.nodes["witness"].send_signal(signal.SIGCONT)
+    cluster.resume("witness")
     verdicts = cluster.verdicts(wait=9)
     found, packets = findings(verdicts), tally(verdicts)
     return "tap_overflow" in packets, f"expected {dropped} drops and no tap_overflow; found {found} in {packets}"

@@ -13,8 +13,7 @@ import socket
 import sys
 import time
 
-from harness import CONTROL, SERVER, SERVER_MAC, Cluster, Job, chain, findings, main, namespaces, network, sh
-from harness import trickle, wire
+from net import CONTROL, SERVER, SERVER_MAC, Cluster, Job, chain, findings, main, namespaces, network, sh, trickle, wire
 
 FIRST = "--first" in sys.argv
 RATE = float(sys.argv[sys.argv.index("--rate") + 1]) if "--rate" in sys.argv else float("inf")

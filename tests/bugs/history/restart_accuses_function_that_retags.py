@@ -5,6 +5,7 @@ tampers. With `--control` the function's selectors have both VLANs.
 """
 
 # Fixed: N3060
+# Needs: own cores
 import sys
 
 from harness import CONTROL, Cluster, main, show, told, udp

@@ -8,10 +8,6 @@ from harness import Chain, udp
 FW_IN, FW_OUT, EXIT = ("fw", 1, "i"), ("fw", 1, "o"), ("exit", 1, "i")
 
 
-def port_of(frame):
-    return int.from_bytes(frame[34:36], "big")
-
-
 class Played(Chain):
     """tagger > fw > exit. `play(chain, frame)` gets each frame that has passed the tagger."""
 

@@ -6,6 +6,7 @@ forges 20 packets in other connections. With `--control` there is no new key.
 
 # Open: N3461
 # Shows: by timing
+# Needs: own cores
 from harness import CONTROL, Chain, Cluster, main, show
 
 

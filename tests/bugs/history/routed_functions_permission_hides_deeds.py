@@ -5,6 +5,7 @@ second. No node fails. With `--control` the firewall is not routed.
 """
 
 # Fixed: N2806
+# Needs: own cores
 from harness import CONTROL, Cluster, main, show, told, udp
 from played import EXIT, FW_IN, FW_OUT, BothWays
 

@@ -11,7 +11,7 @@ import os
 import sys
 import time
 
-from harness import CONTROL, CPUS, Cluster, Job, chain, findings, main, network, raw, sh, sink, udp_frame
+from net import CONTROL, CPUS, Cluster, Job, chain, findings, main, network, raw, sh, sink, udp_frame
 
 
 def traffic():
