@@ -38,4 +38,4 @@ Three runs at 300,000 packets/s, on five cores of a machine whose load was about
 With cores to spare it was current 12 s after the burst. `VerifierShedding.H907_*` shows that on a model.
 
 **The last fix.** A verifier no longer sheds, so there is no such cycle, and the `VerifierShedding` tests went with that code. A chain that stays behind is [counted](../coarse-counting.md), and its drops are told.
-The tests are `ShedOrders.H907_*`, whose first form asserted the shedding, and `Coarse.H907_*`. The second was not run on the old code, which skips there. What a count cannot prove is [N4150](N4150-count-misses-some-drops.md).
+The tests are `ShedChain.H907_*`, whose first form asserted the shedding, and `Coarse.H907_*`. The second was not run on the old code, which skips there. What a count cannot prove is [N4150](N4150-count-misses-some-drops.md).

@@ -20,4 +20,4 @@ Our guess that tallies were to blame was wrong. [The journal](../overloaded-serv
 
 The neighbours then kept 98 to 100%, where they had kept 36 to 53% in turn, but 68% in a run with twice the jitter. What is left is [N2924](N2924-overload-costs-neighbours-coverage.md).
 
-**Tests.** `SharedCore.N4000_*` on a model, `SideThreadTest.N4000_*` and `ShedOrders.N4000_*`.
+**Tests.** `SharedCore.N4000_*` on a model, `SideThreadTest.N4000_*` and `ShedChain.N4000_*`.

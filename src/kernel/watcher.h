@@ -65,7 +65,7 @@ class Watcher {
 
   std::vector<Reader::Traffic> take_traffic();
   // The packets of a chain that is shed are only counted, and told as lapses.
-  void set_shed(ChainId id, bool shed, Nanos counted_until = kLongAgo);  // As in Reader.
+  void set_shed(ChainId id, bool shed);  // As in Reader.
 
   // A tagger's, once its program is loaded; otherwise null.
   Gates* gates() const { return loaded_ ? loaded_->gates.get() : nullptr; }

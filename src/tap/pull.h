@@ -80,18 +80,6 @@ struct PathLimits {
   bool operator==(const PathLimits&) const = default;
 };
 
-// Tells the taps that have lately shed a chain when to take it back. Any other goes on watching. It replaces
-// the chain's last order.
-struct ShedOrder {
-  static constexpr Nanos kLongest = 2 * kSecond;        // So a verifier that dies leaves no chain unwatched.
-  static constexpr Nanos kNotice = 200 * kMillisecond;  // For an order to reach all of a chain's taps.
-
-  ChainId chain = 0;
-  Nanos until = kLongAgo;  // On the tap's clock.
-
-  bool operator==(const ShedOrder&) const = default;
-};
-
 // How a reader has placed the tap's clock on its own. The tap hands it on to a chain's next reader, which
 // learns from those of all the chain's taps whether a clock stood still while nobody was reading.
 struct Placing {
@@ -118,7 +106,6 @@ struct Pull {
   std::vector<ChainId> only;
 
   std::optional<Placing> placing;
-  std::vector<ShedOrder> orders;
   std::vector<PathLimits> limits;
 
   // How long packets wait for the verifier's threads, in whole milliseconds. 0 if it runs on another machine.

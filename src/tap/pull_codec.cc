@@ -352,10 +352,6 @@ std::string encode(const Pull& pull) {
   write_list(out, pull.release, [&](const Release& position) { write_position(out, position); });
   write_list(out, pull.questions, [&](const Question& question) { write_question(out, question); });
   write_list(out, pull.reports, [&](const TimingReport& report) { write_report(out, report); });
-  write_list(out, pull.orders, [&](ShedOrder order) {
-    out.varint(order.chain);
-    out.zigzag(order.until);
-  });
   write_list(out, pull.limits, [&](const PathLimits& limits) {
     for (const uint32_t each :
          {limits.chain, limits.harm.hold_us, limits.harm.max_delay_us, limits.longest_datagram})
@@ -392,8 +388,6 @@ Result<Pull> decode_pull(std::string_view bytes) {
   pull.release = read_list(in, room, [&] { return read_position<Release>(in); });
   pull.questions = read_list(in, room, [&] { return read_question(in); });
   pull.reports = read_list(in, room, [&] { return read_report(in); });
-  pull.orders =
-      read_list(in, room, [&] { return ShedOrder{static_cast<ChainId>(in.varint()), in.zigzag()}; });
   pull.limits = read_list(in, room, [&] {
     const auto number = [&] { return static_cast<uint32_t>(in.varint()); };
     return PathLimits{number(), {number(), number()}, number()};

@@ -13,9 +13,7 @@ constexpr Nanos kBehind = 300 * kMillisecond;
 constexpr Nanos kShortestTrial = 2 * Shedder::kLookEvery;
 constexpr Nanos kMostLost = 150 * kMillisecond;
 constexpr Nanos kMemory = 300 * kMillisecond;  // Of a chain's rate.
-constexpr Nanos kEcho =
-    1500 * kMillisecond;               // Others go on shedding a chain for so long at this node's wish.
-constexpr double kOverflowing = 0.01;  // Of the packets.
+constexpr double kOverflowing = 0.01;          // Of the packets.
 // An overflow spoils the blocks of all the tenant's chains, and each is then dear to decide for seconds. So a
 // queue that fills gets a trial of only two looks.
 constexpr double kFilling = 0.25;
@@ -46,9 +44,7 @@ double seconds(Nanos time) { return static_cast<double>(time) / kSecond; }
 
 int Shedder::haste() const { return fill_ > kFilling / 2 ? haste_ * kHasteWhenFilling : haste_; }
 
-bool Shedder::is_watched(const Chain& chain) const {
-  return !chain.load.shed_elsewhere && !shed_.contains(chain.load.chain);
-}
+bool Shedder::is_watched(const Chain& chain) const { return !shed_.contains(chain.load.chain); }
 
 void Shedder::forget_unseen(Nanos now) {
   std::erase_if(chains_, [&](const auto& each) {
@@ -65,8 +61,7 @@ Shedder::Strain Shedder::measure(Nanos now, std::span<const Load> loads) {
   double growth = 0;
   double missed = 0;
   double offered = 0;
-  bool is_cut = false;
-  if (behind_ || !shed_.empty() || std::ranges::any_of(loads, &Load::shed_elsewhere)) troubled_at_ = now;
+  if (behind_ || !shed_.empty()) troubled_at_ = now;
   fill_ = 0;
   for (const Load& load : loads) fill_ = std::max(fill_, load.lag > 0 ? load.fill : 0);
   for (const Load& load : loads) {
@@ -83,7 +78,6 @@ Shedder::Strain Shedder::measure(Nanos now, std::span<const Load> loads) {
     if (now > troubled_at_ + kAftermath && load.lag <= kBehind)
       chain.usual += (chain.rate - chain.usual) * seconds(step) / seconds(kUsualMemory + step);
     offered += chain.rate;
-    is_cut |= load.shed_elsewhere && !last.shed_elsewhere && !shed_.contains(load.chain);
     if (!is_watched(chain)) continue;
     rate += chain.rate;
     lag += chain.rate * static_cast<double>(load.lag);
@@ -92,13 +86,10 @@ Shedder::Strain Shedder::measure(Nanos now, std::span<const Load> loads) {
       missed += chain.rate * static_cast<double>(load.missed - last.missed) / packets;
   }
   forget_unseen(now);
-  if (rate < 1) return {.rate = rate, .offered = offered, .is_cut = is_cut};
-  return {rate,
-          static_cast<Nanos>(lag / rate),
+  if (rate < 1) return {.rate = rate, .offered = offered};
+  return {rate, static_cast<Nanos>(lag / rate),
           static_cast<Nanos>((growth + missed * static_cast<double>(step)) / rate),
-          missed > kOverflowing * rate,
-          offered,
-          is_cut};
+          missed > kOverflowing * rate, offered};
 }
 
 void Shedder::hear_verifier(Nanos wait, Nanos now) {
@@ -134,7 +125,6 @@ void Shedder::look(Nanos now, std::span<const Load> loads) {
   lost_ = was_behind && behind_ && now > settled_at_ ? std::max<Nanos>(lost_ + strain.lost, 0) : 0;
   if (lost_ == 0) losing_since_ = now;
   if (!behind_) behind_since_ = now;
-  if (strain.is_cut) settle(strain.lag, now);
   const Nanos wait = now < heard_.at + kHeardFor && strain.offered > able_ ? heard_.length : 0;
   const double ease = std::max(1 - seconds(wait) / seconds(kBusyVerifier), kLeastEase);
   ease_ = behind_ || wait >= kLateVerifier ? 0 : ease_ + ease * seconds(step);
@@ -225,11 +215,7 @@ void Shedder::cut(double watched, double able, Nanos now) {
 // The tenants that send least come back first, and of each the busiest chains that fit.
 void Shedder::admit(double watched, Nanos now) {
   std::map<std::string_view, double> demands;
-  for (const auto& [id, chain] : chains_) {
-    demands[chain.load.tenant] += chain.rate;
-    if (chain.load.shed_elsewhere && !shed_.contains(id) && now < chain.admitted_at + kEcho)
-      watched += chain.rate;
-  }
+  for (const auto& [id, chain] : chains_) demands[chain.load.tenant] += chain.rate;
   std::vector<const Chain*> waiting;
   for (const ChainId id : shed_) {
     const Chain& chain = chains_.at(id);
@@ -241,7 +227,6 @@ void Shedder::admit(double watched, Nanos now) {
     if (watched + chain->rate > room_) continue;
     watched += chain->rate;
     shed_.erase(chain->load.chain);
-    chains_.at(chain->load.chain).admitted_at = now;
   }
 }
 

@@ -36,9 +36,8 @@ class Shedder {
     uint64_t packets = 0;  // That have passed, watched or not,
     uint64_t missed = 0;   // and of those, the ones that this node had no room for.
     Nanos counted_through = 0;
-    Nanos lag = 0;                // How long its packets wait for this node.
-    bool shed_elsewhere = false;  // At another node's wish.
-    double fill = 0;              // Of the queue in which they wait.
+    Nanos lag = 0;    // How long its packets wait for this node.
+    double fill = 0;  // Of the queue in which they wait.
   };
 
   // A cut leaves so much of what the node seemed able to watch. A node whose queue is short must look `haste`
@@ -63,7 +62,6 @@ class Shedder {
     double usual = 0;  // Its mean before the node's present trouble.
     Nanos seen_at = 0;
     Nanos shed_at = kLongAgo;
-    Nanos admitted_at = kLongAgo;
     Nanos unwatched_at = kLongAgo;  // The last look that found it so.
     Nanos watched_at = kLongAgo;
   };
@@ -74,8 +72,7 @@ class Shedder {
     Nanos lag = 0;
     Nanos lost = 0;  // The ground since the last look. Missed packets count as their share of that time.
     bool overflows = false;
-    double offered = 0;   // The rate of all chains.
-    bool is_cut = false;  // Another node has just shed one.
+    double offered = 0;  // The rate of all chains.
   };
 
   int haste() const;
@@ -93,10 +90,10 @@ class Shedder {
   std::set<ChainId> shed_;
   double room_ = 0;    // Packets a second, while any chain is shed.
   double cut_to_ = 0;  // The room at the last cut.
-  double able_ = 0;    // What the node could watch at its own last one.
+  double able_ = 0;    // What the node could watch at its last one.
   double fill_ = 0;
   Nanos looked_at_ = kLongAgo;
-  Nanos cut_at_ = kLongAgo;      // By this node or another.
+  Nanos cut_at_ = kLongAgo;
   Nanos settled_at_ = kLongAgo;  // Until then the backlog of the last cut hides what that has gained.
   Nanos losing_since_ = 0;       // Since then it has been behind, and has lost `lost_`.
   Nanos lost_ = 0;

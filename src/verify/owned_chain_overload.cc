@@ -17,7 +17,7 @@ constexpr Nanos kShortestSpell = 4 * kSecond;
 constexpr Nanos kLongestSpell = 32 * kSecond;
 
 constexpr Nanos kTapRepeatsWithin = 400 * kMillisecond;  // That it is overloaded.
-constexpr Nanos kLongestStagger = 2 * kMillisecond;
+constexpr Nanos kOverloadLasts = 2 * kSecond;            // If the tap says no more at all.
 
 }  // namespace
 
@@ -94,18 +94,8 @@ void OwnedChain::tend_coarse() {
 }
 
 bool OwnedChain::has_overloaded_tap() const {
-  return host_.runtime.now() < tap_overloaded_at_ + tap::ShedOrder::kLongest &&
+  return host_.runtime.now() < tap_overloaded_at_ + kOverloadLasts &&
          feeds_.through() < tap_overloaded_at_ + kTapRepeatsWithin;
-}
-
-// The taps that shed a chain take it back together, from the exit up. A packet that one tap has logged and a
-// later one has not would hold the chain's verdicts up for as long as a hop may keep it.
-void OwnedChain::relay_shedding() {
-  if (!std::exchange(shed_, has_overloaded_tap()) && !shed_) return;
-  const Nanos until = host_.runtime.now() + (shed_ ? tap::ShedOrder::kLongest : tap::ShedOrder::kNotice);
-  const Nanos stagger = std::min(2 * feeds_.clock_error(), kLongestStagger);
-  for (size_t point = 0; point < feeds_.size(); ++point)
-    feeds_.link(point).order({settings_.id(), until - (feeds_.source(point).point + 1) / 2 * stagger});
 }
 
 }  // namespace cw::verify

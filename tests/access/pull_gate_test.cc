@@ -68,14 +68,12 @@ TEST_F(PullGateTest, NothingOfAnothersChainReachesTheTap) {
                               .release = {kFirst, kSecondChain},
                               .questions = {{.key = {1}}, {.key = {2}}},
                               .reports = {{1, {10}}, {2, {20}}},
-                              .orders = {{1, kSecond}, {2, kSecond}},
                               .limits = {{1, {300, 3000}}, {2, {300, 3000}}}});
   ASSERT_TRUE(seen);
   EXPECT_THAT(seen->subscribe, ElementsAre(kFirst));
   EXPECT_THAT(seen->release, ElementsAre(kFirst));
   EXPECT_THAT(seen->questions, ElementsAre(tap::Question{.key = {1}}, tap::Question{.key = {0}}));
   EXPECT_THAT(seen->reports, ElementsAre(tap::TimingReport{1, {10}}));
-  EXPECT_THAT(seen->orders, ElementsAre(tap::ShedOrder{1, kSecond}));
   EXPECT_THAT(seen->limits, ElementsAre(tap::PathLimits{1, {300, 3000}}));
 }
 

@@ -166,7 +166,6 @@ std::string sample_pulls(Edition edition) {
                        .reports = {{15, {.round = 16, .mostly_blocked = true}}},
                        .only = {3, 17},
                        .placing = placing,
-                       .orders = {{18, 19}},
                        .limits = {{26, {27, 28}, 29}},
                        .wait = 30 * kMillisecond};
   tap::PullAnswer answer{.boot = 1,

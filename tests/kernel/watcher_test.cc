@@ -230,17 +230,6 @@ TEST_F(WatcherTest, H904_AShedChainsBacklogIsOnlyCounted) {
   EXPECT_EQ(sink.unlogged(1), 1000);
 }
 
-TEST_F(WatcherTest, AChainIsWatchedAgainFromTheMomentThatIsAsked) {
-  watcher->set_chain(chain(1, {"a:rx"}, {"a:tx"}));
-  for (int i = 0; i < 10; ++i) send(numbered_frame(i));
-  const Nanos moment = io::monotonic_now();
-  for (int i = 10; i < 13; ++i) send(numbered_frame(i));
-  watcher->set_shed(1, false, moment);
-  drain();
-  EXPECT_EQ(sink.got[0].size() + sink.got[1].size(), 3);
-  EXPECT_EQ(sink.unlogged(1), 10);
-}
-
 TEST_F(WatcherTest, H908_WhatAFunctionSendsIsItsChainsLoad) {
   watcher->set_chain(chain(1, {"a:rx"}, {"a:tx"}));
   for (const uint64_t so_far : {100, 200}) {

@@ -41,7 +41,6 @@ class Maker {
             }),
             {},
             {},
-            {},
             list([&] { return PathLimits{word(), {word(), word()}, word()}; })};
   }
 
@@ -135,8 +134,8 @@ TEST(PullCodec, RoundTripsAPullOfSomeChainsAndRefusesThemOutOfOrder) {
   EXPECT_FALSE(decode_pull(encode(Pull{.only = {4, 3}})));
 }
 
-TEST(PullCodec, RoundTripsOrdersAndTheVerifiersWait) {
-  const Pull pull{.orders = {{3, 5 * kSecond + 1}, {4, -kSecond}}, .wait = 300 * kMillisecond};
+TEST(PullCodec, RoundTripsTheVerifiersWait) {
+  const Pull pull{.wait = 300 * kMillisecond};
   EXPECT_EQ(*decode_pull(encode(pull)), pull);
 }
 

@@ -16,7 +16,6 @@ class Shedding : public testing::Test {
   struct Chain {
     std::string tenant;
     double rate = 0;
-    bool shed_elsewhere = false;
     double packets = 0;
     double missed = 0;
     double timely = 0;  // Watched, and worked on within a second.
@@ -33,9 +32,7 @@ class Shedding : public testing::Test {
   void run(Nanos length) {
     constexpr double kStep = 0.2;
     for (const Nanos end = now + length; now < end; now += Shedder::kLookEvery) {
-      const auto is_watched = [&](size_t id) {
-        return !shedder.shed().contains(id) && !chains[id].shed_elsewhere;
-      };
+      const auto is_watched = [&](size_t id) { return !shedder.shed().contains(id); };
       double offered = 0;
       for (size_t id = 0; id < chains.size(); ++id) offered += is_watched(id) ? chains[id].rate * kStep : 0;
       backlog = std::max(backlog + offered - capacity * kStep, 0.0);
@@ -49,7 +46,7 @@ class Shedding : public testing::Test {
         chain.missed += is_watched(id) ? packets * missed / offered : packets;
         chain.timely += is_watched(id) && missed == 0 && lag < kSecond ? packets : 0;
         loads.push_back({id++, chain.tenant, static_cast<uint64_t>(chain.packets),
-                         static_cast<uint64_t>(chain.missed), now, lag, chain.shed_elsewhere});
+                         static_cast<uint64_t>(chain.missed), now, lag});
       }
       shedder.look(now, loads);
       ever_shed.insert(shedder.shed().begin(), shedder.shed().end());
@@ -243,24 +240,6 @@ TEST_F(Shedding, ALightLoadIsNeverShed) {
   EXPECT_THAT(ever_shed, IsEmpty());
 }
 
-TEST_F(Shedding, AChainThatOthersHaveYetToTakeBackHasItsRoom) {
-  chains.assign(8, {"flooder", 50'000});
-  run(2 * kSecond);
-  const std::set<ChainId> shed = shedder.shed();
-  ASSERT_GE(shed.size(), 4);
-  for (const ChainId id : shed) chains[id].shed_elsewhere = true;
-  while (shedder.shed() == shed && now < 20 * kSecond) run(Shedder::kLookEvery);
-  run(3 * Shedder::kLookEvery);
-  EXPECT_EQ(shedder.shed().size(), shed.size() - 1);
-}
-
-TEST_F(Shedding, WhatAnotherNodeHasShedIsNoOverflow) {
-  offer(240'000);
-  chains[0].shed_elsewhere = true;
-  run(30 * kSecond);
-  EXPECT_THAT(ever_shed, IsEmpty());
-}
-
 // A tap and a verifier on one core, which the tap has first. The tap's ring holds 30,000 packets.
 class SharedCore : public testing::Test {
  protected:
@@ -295,7 +274,7 @@ class SharedCore : public testing::Test {
     loads.reserve(packets.size());
     for (ChainId id = 0; id < packets.size(); ++id) {
       loads.push_back({id, id < 16 ? "flooder" : "neighbour", static_cast<uint64_t>(packets[id]), 0, now, lag,
-                       false, in_ring / kRing});
+                       in_ring / kRing});
     }
     shedder.look(now, loads);
   }

@@ -2,7 +2,6 @@
 #include "tapd/kernel_shedding.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/kernel/recording_sink.h"
 
@@ -16,14 +15,10 @@ constexpr double kRing = 50'000;                // Packets.
 
 // A tap's programs, ring and thread.
 struct ModelTap {
-  ModelTap(ShedBoard& board, double packets_per_second)
+  explicit ModelTap(double packets_per_second)
       : rate(packets_per_second),
         shedding({[this] { return std::vector{traffic}; },
-                  [this](ChainId /*id*/, bool shed, Nanos until) {
-                    is_shed = shed;
-                    counted_until = until;
-                  }},
-                 board) {
+                  [this](ChainId /*id*/, bool shed) { is_shed = shed; }}) {
     pb::Chain settings;
     settings.set_id(kChain);
     shedding.set_chain(settings);
@@ -32,7 +27,7 @@ struct ModelTap {
   // It gets `share` of a core while it has work.
   void step(double share, Nanos now) {
     const double came = rate * kStep / kSecond;
-    const bool only_counts = is_shed || now < counted_until;
+    const bool only_counts = is_shed;
     const double kept = only_counts ? 0 : std::min(came, kRing - backlog);
     const double read = std::min(backlog + kept, share * kStep / static_cast<double>(cost));
     backlog += kept - read;
@@ -41,8 +36,7 @@ struct ModelTap {
     traffic.missed += static_cast<uint64_t>(came - kept);
     traffic.through = now - static_cast<Nanos>(backlog / rate * kSecond);
     traffic.fill = backlog / kRing;
-    const double ran = read * static_cast<double>(cost);
-    shedding.look({backlog < 1, static_cast<Nanos>(ran), static_cast<Nanos>(ran / share - ran)}, sink, now);
+    shedding.look(backlog < 1, sink, now);
     if (only_counts) shed_at = now;
   }
 
@@ -51,7 +45,6 @@ struct ModelTap {
   double backlog = 0;
   double unlogged = 0;
   bool is_shed = false;
-  Nanos counted_until = kLongAgo;
   Nanos shed_at = kLongAgo;
   kernel::Reader::Traffic traffic{kChain};
   kernel::RecordingSink sink;
@@ -60,17 +53,11 @@ struct ModelTap {
 
 class TapsOfAChain : public testing::Test {
  protected:
-  // The verifier orders both taps for as long as the exit sheds.
   void run(Nanos time, double share_of_tagger, double share_of_exit) {
     for (const Nanos end = now + time; now < end; now += kStep) {
       tagger.step(share_of_tagger, now);
       exit.step(share_of_exit, now);
-      if (exit.is_shed && now % (80 * kMillisecond) == 0 && has_verifier) order(kForever);
     }
-  }
-
-  void order(Nanos until) {
-    for (ModelTap* tap : {&tagger, &exit}) tap->shedding.hear({.orders = {{kChain, until}}}, now);
   }
 
   void run_until_cut(double share_of_tagger, double share_of_exit) {
@@ -79,10 +66,8 @@ class TapsOfAChain : public testing::Test {
   }
 
   Nanos now = kSecond;
-  bool has_verifier = true;
-  ShedBoard board;
-  ModelTap tagger{board, 150'000};
-  ModelTap exit{board, 150'000};
+  ModelTap tagger{150'000};
+  ModelTap exit{150'000};
 };
 
 TEST_F(TapsOfAChain, N5250_JunkOfAnyRateBlindsNoTapThatHasACore) {
@@ -110,14 +95,11 @@ TEST_F(TapsOfAChain, N5250_NorDoesAHiccupAfterTheCut) {
   EXPECT_EQ(tagger.unlogged, 0);
 }
 
-// The tagger is the cheaper one here, so by itself it would keep up.
-TEST_F(TapsOfAChain, ThoseThatShareACoreShedAFloodAtOnce) {
+TEST_F(TapsOfAChain, N5250_NorDoesAFloodThatTheCheaperOfTwoTapsOnACoreKeepsUpWith) {
   tagger.cost /= 2;
-  run_until_cut(0.5, 0.5);
-  run(kStep, 0.5, 0.5);
-  EXPECT_TRUE(tagger.is_shed);
-  run(1500 * kMillisecond, 1, 1);
-  EXPECT_TRUE(tagger.is_shed);
+  run(10 * kSecond, 0.5, 0.5);
+  EXPECT_GT(exit.shed_at, kLongAgo);
+  EXPECT_EQ(tagger.unlogged, 0);
 }
 
 TEST_F(TapsOfAChain, N5250_OneThatSharesTheCoreButNotTheFloodGoesOnWatching) {
@@ -128,36 +110,25 @@ TEST_F(TapsOfAChain, N5250_OneThatSharesTheCoreButNotTheFloodGoesOnWatching) {
 }
 
 // Each has half a core, of which the tagger needs 60%. Junk on the last link takes the exit past its half.
-TEST_F(TapsOfAChain, Open_N5250_JunkBlindsNoTapThatKeepsUpOnASharedCore) {
+TEST_F(TapsOfAChain, N5250_JunkBlindsNoTapThatKeepsUpOnASharedCore) {
   tagger.rate = exit.rate = 60'000;
   run(5 * kSecond, 0.5, 0.5);
   ASSERT_EQ(tagger.unlogged + exit.unlogged, 0);
   exit.rate += 90'000;
   run(10 * kSecond, 0.5, 0.5);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tagger.unlogged, 0), "");
+  EXPECT_GT(exit.shed_at, kLongAgo);
+  EXPECT_EQ(tagger.unlogged, 0);
 }
 
-TEST_F(TapsOfAChain, TheyTakeAChainBackWhenTheOrderEnds) {
-  tagger.cost /= 2;
+TEST_F(TapsOfAChain, N5250_OneTakesAChainBackOnceItHasTimeThoughAnotherHasNone) {
   run_until_cut(0.5, 0.5);
-  run(kSecond, 1, 1);
-  tagger.rate = exit.rate = 1000;
-  run(1500 * kMillisecond, 1, 1);
-  has_verifier = false;
-  const Nanos end = now + tap::ShedOrder::kNotice;
-  order(end);
-  run(3 * kSecond, 1, 1);
-  EXPECT_EQ(tagger.shed_at, end - kStep);
-  EXPECT_EQ(exit.shed_at, end - kStep);
-}
-
-TEST_F(TapsOfAChain, OrdersCannotKeepAChainShed) {
-  run_until_cut(1, 0.5);
-  exit.rate = 1000;
+  run(100 * kMillisecond, 0.5, 0.5);
+  ASSERT_TRUE(tagger.is_shed);
+  tagger.rate = 1000;
   const Nanos calm_since = now;
-  run(10 * kSecond, 1, 1);
-  EXPECT_LT(exit.shed_at,
-            calm_since + tap::Shedder::kShortestSpan + ShedBoard::kLasts + tap::ShedOrder::kLongest);
+  run(10 * kSecond, 0.5, 0.5);
+  EXPECT_LT(tagger.shed_at, calm_since + tap::Shedder::kShortestSpan);
+  EXPECT_GT(exit.shed_at, now - 3 * kSecond);
 }
 
 }  // namespace

@@ -152,14 +152,6 @@ TEST_F(WatchedPumpTest, AShedChainsPacketsAreCountedExactlyAndNotLogged) {
   EXPECT_THAT(logged, testing::Each(1));
 }
 
-TEST_F(WatchedPumpTest, N5250_AnOrderBlindsNoTapThatHasTime) {
-  start();
-  pull({.orders = {{1, kForever}}});
-  for (const uint16_t port : {kEnters, kLeaves}) send(port, kernel::numbered_frame(0));
-  pull_until_complete();
-  EXPECT_THAT(logged, testing::Each(1));
-}
-
 // Each nap is longer than the last, so the oldest packet that it wakes to has waited ever longer.
 TEST_F(WatchedPumpTest, N2762_ATapThatCatchesUpAfterEachNapShedsNothing) {
   start();
