@@ -1,11 +1,11 @@
 include(GoogleTest)
 
-# `make test` gives ctest two slots for each core. A test takes as many as it needs to keep its time limits. The longest
-# start first.
-set(waiting_properties PROCESSORS 2 COST 200)  # A bug's script mostly sleeps.
+# `make test` gives ctest two slots for each core. A test takes as many as it needs to keep its time limits. Those that take
+# real time start first, and then the others by costs.txt, whose costs are all lower.
+set(waiting_properties PROCESSORS 2 COST 1200)  # A bug's script mostly sleeps.
 set(computing_properties PROCESSORS 2)
 set(socket_properties PROCESSORS 4)
-set(cluster_properties PROCESSORS 8 COST 300)
+set(cluster_properties PROCESSORS 8 COST 1300)
 
 # Two clusters that start together can choose the same free port. So each test has its own network namespace, or, for a
 # user who may not make one, each cluster runs alone.
@@ -53,7 +53,7 @@ foreach(path ${paths})
     list(APPEND properties ${cluster_properties})
     add_dependencies(${folder}_tests chainwitness)
   elseif(folder IN_LIST socket_folders)
-    list(APPEND properties ${socket_properties} COST 250)
+    list(APPEND properties ${socket_properties})
   else()
     list(APPEND properties ${computing_properties})
   endif()
@@ -61,9 +61,13 @@ foreach(path ${paths})
   # these get CPUs of their own, and the Makefile runs them in a pass by themselves.
   if(folder STREQUAL kernel)
     list(APPEND properties PROCESSOR_AFFINITY ON)
+  elseif(folder IN_LIST socket_folders)
+    list(APPEND properties COST 1250)
   endif()
   if(folder STREQUAL raft)  # Its spin models take minutes.
-    list(APPEND properties COST 240)
+    list(APPEND properties COST 1240)
+  elseif(folder MATCHES "^(verdicts|verify)$")  # A new simulation may take minutes, and costs.txt does not know it yet.
+    list(APPEND properties COST 20)
   endif()
   gtest_discover_tests(${folder}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120 PROPERTIES ${properties})
 endforeach()
