@@ -14,10 +14,8 @@ import sys
 import tempfile
 from typing import NamedTuple
 
-from testbed.script import outcome_of
+from testbed.script import CONTROL, PROGRAM, outcome_of  # noqa: F401
 
-PROGRAM = os.path.abspath(os.environ.get("CHAINWITNESS", "build/chainwitness"))
-CONTROL = "--control" in sys.argv
 SEED = int(os.environ.get("KEY_SEED", 1))  # Gives the key and the log's id, and so every hold.
 US, MS, SECOND = 10**3, 10**6, 10**9
 START = 1_800_000_000 * SECOND

@@ -5,37 +5,20 @@ Control: the healthy gateway is named first. Needs nft.
 
 # Fixed: N276
 
-import os
-import subprocess
 import time
 
+from cuts import GROUP, filter_output, restart_in_group
 from harness import API, CONTROL, main
-
-GROUP = 4321
-RULES = f"""table inet cut {{
-    chain out {{
-        type filter hook output priority 0
-        meta skgid {GROUP} tcp sport != 7602 drop
-    }}
-}}
-"""
-
-
-def cut():
-    subprocess.run(["nft", "-f", "-"], input=RULES, text=True, check=True)
-    time.sleep(5)
 
 
 def body(cluster):
-    cluster.kill("gateway-1")
-    os.setegid(GROUP)  # So that the filter can tell its sockets from the others.
-    cluster.start("gateway-1")
-    os.setegid(0)
+    restart_in_group(cluster, "gateway-1", GROUP)
     cluster.wait_healthy()
     token = cluster.add_tenant("a")
     cluster.add_chain("a", "web", 100)
     time.sleep(3)
-    cut()
+    filter_output(f"meta skgid {GROUP} tcp sport != 7602 drop")
+    time.sleep(5)
     ports = API[::-1] if CONTROL else API
     assert cluster.cli(token, "observe", "web", ports=ports)[0] == 0
     tries = [cluster.cli(token, "export", "web", "--out", cluster.path(f"export{n}"), ports=ports) for n in range(3)]

@@ -6,41 +6,19 @@ read that. With --new-chain the chain that is behind was never heard of. Control
 
 # Fixed: N935 --new-chain
 
-import os
-import subprocess
 import sys
 import time
-import urllib.request
 
+from cuts import GROUP, filter_output, leader_port, part_leaders, restart_in_group
 from harness import API, CONTROL, MODIFY, lines_of, main, packet, read_all, send, wait_for
 from sockets import is_connected
 from two_taggers import add_other_chain
 
-GROUP = 4321
-
-
-def leader_port(group):
-    for port in range(7500, 7515, 3):
-        metrics = urllib.request.urlopen(f"http://127.0.0.1:{port + 1}/metrics").read().decode()
-        if f'chainwitness_replica_leading{{group="{group}"}} 1' in metrics:
-            return port
-
 
 def body(cluster):
-    cluster.kill("gateway-1")
-    os.setegid(GROUP)  # So that the filter can tell its sockets from the others.
-    cluster.start("gateway-1")
-    os.setegid(0)
+    restart_in_group(cluster, "gateway-1", GROUP)
     cluster.wait_healthy()
-    for _ in range(10):
-        if leader_port(0) != leader_port(1):
-            break
-        node = f"ledger-{(leader_port(0) - 7500) // 3 + 1}"
-        cluster.kill(node)
-        time.sleep(3)
-        cluster.start(node)
-        cluster.wait_healthy()
-    assert leader_port(0) != leader_port(1)
+    part_leaders(cluster)
     token = cluster.add_tenant("a")
     cluster.add_chain("a", "web", 100)
     if "--new-chain" in sys.argv:
@@ -48,8 +26,7 @@ def body(cluster):
     add_other_chain(cluster)
     time.sleep(5)
     rule = "" if CONTROL else f"meta skgid {GROUP} tcp dport {leader_port(1)} drop"
-    rules = f"table inet cut {{\nchain out {{\ntype filter hook output priority 0\n{rule}\n}}\n}}\n"
-    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+    filter_output(rule)
     cluster.kill("tagger-2")
     time.sleep(2)
     words = ["incidents", "--follow", "--json", "--type", "tampering", "--cursor-file", cluster.path("place")]

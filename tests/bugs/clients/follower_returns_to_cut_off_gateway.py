@@ -7,45 +7,23 @@ Control: no stall. Needs nft.
 
 # Fixed: N1092
 
-import os
 import subprocess
 import sys
 import time
-import urllib.request
 
+from cuts import GROUP, filter_output, leader_port, part_leaders, restart_in_group
 from harness import API, CONTROL, lines_of, main, packet, send, thread, wait_for
 from sockets import is_connected
 
 BACKLOG = "--backlog" in sys.argv
 RATE = 12000 if BACKLOG else 200
-GROUP = 4321
-
-
-def leader_port(group):
-    for port in range(7500, 7515, 3):
-        metrics = urllib.request.urlopen(f"http://127.0.0.1:{port + 1}/metrics").read().decode()
-        if f'chainwitness_replica_leading{{group="{group}"}} 1' in metrics:
-            return port
 
 
 def body(cluster):
-    cluster.kill("gateway-1")
-    os.setegid(GROUP)  # So that the filter can tell its sockets from the others.
-    cluster.start("gateway-1")
-    cluster.kill("gateway-2")
-    os.setegid(GROUP + 1)
-    cluster.start("gateway-2")
-    os.setegid(0)
+    restart_in_group(cluster, "gateway-1", GROUP)
+    restart_in_group(cluster, "gateway-2", GROUP + 1)
     cluster.wait_healthy()
-    for _ in range(10):
-        if leader_port(0) != leader_port(1):
-            break
-        node = f"ledger-{(leader_port(0) - 7500) // 3 + 1}"
-        cluster.kill(node)
-        time.sleep(3)
-        cluster.start(node)
-        cluster.wait_healthy()
-    assert leader_port(0) != leader_port(1)
+    part_leaders(cluster)
     token = cluster.add_tenant("a")
     cluster.add_chain("a", "web", 100, "--flows", "connection")
     time.sleep(2)
@@ -61,8 +39,7 @@ def body(cluster):
     time.sleep(5)
     assert count[0] and is_connected(follower, API[0])
     rule = f"meta skgid {GROUP} tcp dport {leader_port(1)} drop"
-    rules = f"table inet cut {{\nchain out {{\ntype filter hook output priority 0\n{rule}\n}}\n}}\n"
-    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+    filter_output(rule)
     notes.clear()
     wait_for(lambda: any("behind" in line.lower() for _, line in notes), 10, "its warning")
     time.sleep(3.5)

@@ -6,39 +6,20 @@ Before that, a removal that is refused must leave the folder's list as it was.
 """
 # Fixed: N990
 
-import http.client
-import http.server
-import threading
-
 from fleet import CONTROL, FRONT, main
+from testbed.serving import forward, reply, serve
 
 OTHER = "127.0.3.2"
 REMOVE = "node remove gateway --gateway http://127.0.0.1:7999".split()
-
-
-def serve(address, handle):
-    class Handler(http.server.BaseHTTPRequestHandler):
-        do_GET = do_DELETE = handle
-
-        def log_message(self, *words):
-            pass
-
-    threading.Thread(target=http.server.HTTPServer(address, Handler).serve_forever, daemon=True).start()
 
 
 def scene(f):
     def proxy(request):
         if request.command == "DELETE" and refuses:
             return request.send_error(409)
-        link = http.client.HTTPConnection(OTHER, 7602, timeout=20)
-        link.request(request.command, request.path, headers={"Authorization": request.headers["Authorization"]})
-        answer = link.getresponse()
-        body = answer.read()
+        answer = forward(request, OTHER)
         if request.command == "GET" or CONTROL:
-            request.send_response(answer.status)
-            request.send_header("Content-Length", str(len(body)))
-            request.end_headers()
-            request.wfile.write(body)
+            reply(request, *answer)
 
     def listen(request):
         heard.append(request.headers["Authorization"])

@@ -5,38 +5,19 @@ commands must then send that machine no token. With --control the proxy says 503
 
 # Fixed: N1091
 
-import http.client
-import http.server
-import threading
-
 from fleet import CONTROL, FRONT, main
+from testbed.serving import forward, reply, serve
 
 OTHER = "127.0.3.2"
 REMOVE = "node remove gateway --gateway http://127.0.0.1:7999".split()
 
 
-def serve(address, handle):
-    class Handler(http.server.BaseHTTPRequestHandler):
-        do_GET = do_DELETE = handle
-
-        def log_message(self, *words):
-            pass
-
-    threading.Thread(target=http.server.HTTPServer(address, Handler).serve_forever, daemon=True).start()
-
-
 def scene(f):
     def proxy(request):
-        link = http.client.HTTPConnection(OTHER, 7602, timeout=20)
-        link.request(request.command, request.path, headers={"Authorization": request.headers["Authorization"]})
-        answer = link.getresponse()
-        body = answer.read()
+        answer = forward(request, OTHER)
         if request.command == "DELETE":
             return request.send_error(503 if CONTROL else 504)
-        request.send_response(answer.status)
-        request.send_header("Content-Length", str(len(body)))
-        request.end_headers()
-        request.wfile.write(body)
+        reply(request, *answer)
 
     def listen(request):
         heard.append(request.headers["Authorization"])

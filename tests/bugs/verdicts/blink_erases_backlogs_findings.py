@@ -10,8 +10,8 @@ import os
 import sys
 import time
 
+from clock_rig import ClockRig
 from rig import Chain, findings, main, need, outcomes, udp
-from still import StillRig
 
 DOWN, UP, END = 3, 11, 14
 
@@ -19,7 +19,7 @@ DOWN, UP, END = 3, 11, 14
 def job():
     chain = Chain("web", ["", ""])
     chain.at["link 1"] = lambda frame, out: (frame.endswith(b"5") and 300 < int(frame[-4:]) < 1000) or out(frame)
-    with StillRig(chain) as rig:
+    with ClockRig(chain) as rig:
         rig.stream(chain, 100, 0, END - 0.001, lambda n: udp(3000, os.urandom(20) + b"%04d" % n))
         for node in ("verifier-1", "verifier-2"):
             rig.later(DOWN, rig.kill, node)

@@ -10,8 +10,8 @@ Without `--unaware` it pauses the exit with its clock running on.
 import os
 import sys
 
+from clock_rig import ClockRig
 from rig import Chain, findings, main, need, outcomes, udp
-from still import StillRig
 
 IDLE = "--busy" not in sys.argv
 DOWN = 85 if IDLE else 9
@@ -24,7 +24,7 @@ def make(_):
 def job():
     chain = Chain("web", [""])
     chain.at["link 0"] = lambda frame, out: frame.endswith(b"drop") or out(frame)
-    with StillRig(chain) as rig:
+    with ClockRig(chain) as rig:
         rig.stream(chain, 100, 0, 8 if IDLE else DOWN, make)
         rig.stream(chain, 100, DOWN, DOWN + 10, make)
         rig.stream(chain, 10, DOWN + 1, DOWN + 1.99, lambda n: udp(3000, os.urandom(20) + b"drop"))

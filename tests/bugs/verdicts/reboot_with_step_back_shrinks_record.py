@@ -8,8 +8,8 @@ the new. `--control` leaves the clock alone. With `--verifiers-too` the verifier
 import os
 import sys
 
+from clock_rig import ClockRig
 from rig import CONTROL, Chain, main, need, outcomes, udp
-from still import StillRig
 
 STEP = 0 if CONTROL else -30
 TAPS = ["tagger", "exit"] + ["witness-1"] * ("--one-stays" not in sys.argv)
@@ -17,7 +17,7 @@ TAPS = ["tagger", "exit"] + ["witness-1"] * ("--one-stays" not in sys.argv)
 
 def job():
     chain = Chain("web", [""])
-    with StillRig(chain) as rig:
+    with ClockRig(chain) as rig:
         for start, end in (0, 10), (13, 18):
             rig.stream(chain, 100, start, end, lambda n: udp(3000, os.urandom(24)))
         for node in ("verifier-1", "verifier-2"):

@@ -4,8 +4,8 @@ untouched packets read as tampered. `--control` pauses it for as long, with its 
 
 import os
 
+from clock_rig import ClockRig
 from rig import Chain, findings, main, need, outcomes, udp
-from still import StillRig
 
 NAPS, EVERY, NAP = 14, 7.037, 0.7
 END = 3 + NAPS * EVERY
@@ -13,7 +13,7 @@ END = 3 + NAPS * EVERY
 
 def job():
     chain = Chain("web", [""])
-    with StillRig(chain) as rig:
+    with ClockRig(chain) as rig:
         rig.stream(chain, 100, 0, END, lambda n: udp(3000, os.urandom(24)))
         for n in range(NAPS):
             rig.suspend(["tagger"], 3 + n * EVERY, 3 + n * EVERY + NAP)

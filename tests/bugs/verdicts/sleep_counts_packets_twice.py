@@ -11,8 +11,8 @@ import os
 import sys
 import time
 
+from clock_rig import ClockRig
 from rig import Chain, findings, main, need, outcomes, udp
-from still import StillRig
 
 RATE, END = 100, 9
 SLEEPER, NAP = ("tagger", 0.7) if "--unaware" in sys.argv else ("exit", 0.02)
@@ -20,7 +20,7 @@ SLEEPER, NAP = ("tagger", 0.7) if "--unaware" in sys.argv else ("exit", 0.02)
 
 def job():
     chain = Chain("web", [""])
-    with StillRig(chain) as rig:
+    with ClockRig(chain) as rig:
         rig.stream(chain, RATE, 0, END - 0.001, lambda n: udp(3000, os.urandom(24)))
         for node in ("verifier-1", "verifier-2"):
             rig.later(2, rig.kill, node)

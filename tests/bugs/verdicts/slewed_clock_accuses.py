@@ -13,15 +13,15 @@ With `--control` the clock is slewed by 0.05%, as ntpd would.
 import sys
 import time
 
+from clock_rig import ClockRig
 from rig import CONTROL, Chain, findings, main, need, outcomes
-from slew import SlewRig
 
 PPM, RATE, END = 500 if CONTROL else 15000, 50, 34
 
 
 def job():
     chain = Chain("web", ["", ""])
-    with SlewRig(chain) as rig:
+    with ClockRig(chain) as rig:
         if "--cut-off" in sys.argv:
             rig.kill("verifier-2")
             time.sleep(4)

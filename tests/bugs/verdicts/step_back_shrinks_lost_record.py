@@ -10,8 +10,8 @@ import json
 import os
 from datetime import datetime, timezone
 
+from clock_rig import ClockRig
 from rig import CONTROL, Chain, main, need, outcomes, udp
-from still import StillRig
 
 PAUSE, RESUME, END, STEP = 4, 12, 16, 0 if CONTROL else -30
 
@@ -19,7 +19,7 @@ PAUSE, RESUME, END, STEP = 4, 12, 16, 0 if CONTROL else -30
 def job():
     chain = Chain("web", [""])
     chain.at["link 1"] = lambda frame, out: (PAUSE + 0.5 < rig.now() < 11.5 and frame.endswith(b"50")) or out(frame)
-    with StillRig(chain) as rig:
+    with ClockRig(chain) as rig:
         rig.stream(chain, 100, 0, END, lambda n: udp(3000, os.urandom(20) + b"%04d" % n))
         for node in ("verifier-1", "verifier-2"):
             rig.later(PAUSE, rig.pause, node)

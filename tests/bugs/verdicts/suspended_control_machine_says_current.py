@@ -14,8 +14,8 @@ import threading
 import time
 from pathlib import Path
 
+from clock_rig import ClockRig
 from rig import Chain, main, need, udp
-from still import StillRig
 
 NAPS, EVERY, NAP = 3, 10, 4
 END = 3 + NAPS * EVERY
@@ -32,7 +32,7 @@ def job():
             answers.append((asked, json.load(line.getresponse())))
             time.sleep(0.02)
 
-    with StillRig(chain) as rig:
+    with ClockRig(chain) as rig:
         rig.stream(chain, 100, 0, END, lambda n: udp(3000, os.urandom(24)))
         for wake in range(3 + NAP, END, EVERY):
             rig.suspend(["ledger", "verifier-1", "verifier-2"], wake - NAP, wake)

@@ -13,8 +13,8 @@ long, and their monotonic clock runs on. With `--witness` the witness sleeps ins
 import os
 import sys
 
+from clock_rig import ClockRig
 from rig import Chain, findings, main, need, outcomes, udp
-from still import StillRig
 
 WITNESS = "--witness" in sys.argv
 SLEEP, WAKE, END = 6, 10, 14
@@ -22,7 +22,7 @@ SLEEP, WAKE, END = 6, 10, 14
 
 def job():
     chain = Chain("web", [""])
-    with StillRig(chain) as rig:
+    with ClockRig(chain) as rig:
         rig.stream(chain, 100, 0, SLEEP - 0.049, lambda n: udp(3000, os.urandom(24)))
         rig.stream(chain, 100, WAKE + 0.2, END - 0.001, lambda n: udp(3000, os.urandom(24)))
         owner = rig.owner()

@@ -10,8 +10,8 @@ import threading
 import time
 from pathlib import Path
 
+from clock_rig import ClockRig
 from rig import Chain, main, need, udp
-from still import StillRig
 
 NAPS, EVERY, NAP = 8, 7.13, 4
 END = 3 + NAPS * EVERY
@@ -29,7 +29,7 @@ def job():
             answers.append((asked, json.load(line.getresponse())))
             time.sleep(0.02)
 
-    rig = StillRig(chain)
+    rig = ClockRig(chain)
     rig.names.remove("verifier-2")
     rig.cli = lambda *words, cli=rig.cli: one_verifier(rig, words) or cli(*words)
     with rig:

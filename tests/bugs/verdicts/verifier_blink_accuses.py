@@ -14,8 +14,8 @@ import threading
 import time
 from pathlib import Path
 
+from clock_rig import ClockRig
 from rig import CONTROL, Chain, findings, main, need, outcomes, udp
-from still import StillRig
 
 LOST, END = 0 if CONTROL else 9_000_000, 25
 VERIFIERS = "verifier-1", "verifier-2"
@@ -30,7 +30,7 @@ def job():
             rig.pause(node)
         time.sleep(0.03)
         for node in VERIFIERS:
-            with open(Path(rig.folder, node + ".still"), "r+b") as clock:
+            with open(Path(rig.folder, node + ".clock"), "r+b") as clock:
                 clock.write(struct.pack("q", len(naps) * LOST))
             rig.pause(node, False)
 
@@ -45,7 +45,7 @@ def job():
                     time.sleep(0.001)
                     nap()
 
-    with StillRig(chain) as rig:
+    with ClockRig(chain) as rig:
         rig.stream(chain, 300, 0, END, lambda n: udp(3000, os.urandom(24)))
         threading.Thread(target=watch, daemon=True).start()
         rig.run(END + 4)
