@@ -17,7 +17,6 @@ namespace {
 using lab::lab_now;
 using lab::sleep_until;
 
-constexpr uint32_t kWorkers = 2;
 constexpr Nanos kLogsAreNew = 4 * kSecond;  // For 3 s after a log begins, extra packets prove nothing.
 constexpr Nanos kLastVerdicts = 8 * kSecond;
 constexpr Nanos kCatchingUp = 30 * kSecond;
@@ -62,6 +61,7 @@ struct BenchCloud {
   Nanos length = 20 * kSecond;
   uint64_t seed = 1;
   double tampering = 0.002;
+  uint32_t changes_a_second = 2;  // One by each worker.
   lab::LocalRun local;
 
   struct Seen {
@@ -78,8 +78,8 @@ struct BenchCloud {
     auto complaints = std::async(std::launch::async, watch_status, std::cref(site), start + length);
     std::deque<Orchestrator> workers;
     std::vector<std::future<Status>> jobs;
-    jobs.reserve(kWorkers + 1);
-    for (uint32_t number = 0; number < kWorkers; ++number) {
+    jobs.reserve(changes_a_second + 1);
+    for (uint32_t number = 0; number < changes_a_second; ++number) {
       jobs.push_back(std::async(std::launch::async, &Orchestrator::run,
                                 &workers.emplace_back(site, fabric, number, seed), start + length));
     }
@@ -184,6 +184,9 @@ void add_bench_cloud(CLI::App& bench) {
   command.add_option("--tamper", options->tampering, "Share of packets tampered with")
       ->capture_default_str()
       ->check(CLI::Range(0.0, 0.1));
+  command.add_option("--changes", options->changes_a_second, "Port changes a second, each among four guests")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 16));
   cli::on_run(command, [options] { return options->run(); });
 }
 
