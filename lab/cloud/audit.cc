@@ -39,18 +39,31 @@ class Pairing {
     const Finding* finding = nullptr;
     size_t unpaired = 0;
     bool is_sequel = false;
+    Nanos open_until = kLongAgo;  // Its block may have been open until then, with no more packets.
   };
 
   Pairing(const Truth& truth, std::span<const lab::Heard> verdicts)
-      : harms_(truth.harms), told_by_(harms_.size()), is_fixed_(harms_.size()) {
+      : harms_(truth.harms), told_by_(harms_.size()), other_half_(harms_.size()) {
+    std::map<std::tuple<LogId, uint64_t, uint64_t>, Nanos> starts;
+    for (const lab::Heard& heard : verdicts)
+      starts[{heard.verdict.log, heard.verdict.flow, heard.verdict.block}] = heard.verdict.first_time;
+    const auto open_until = [&](const Verdict& verdict) {
+      const auto next = starts.find({verdict.log, verdict.flow, verdict.block + 1});
+      return verdict.flow == kStrayFlow
+                 ? kLongAgo
+                 : std::min(next == starts.end() ? kForever : next->second, verdict.last_time + lab::kTimely);
+    };
     for (const bool is_sequel : {false, true}) {
       const auto begin = std::ssize(claims_);
       for (const lab::Heard& heard : verdicts) {
         for (const Finding& finding : heard.verdict.findings)
-          claims_.push_back(
-              {&heard.verdict, &finding, is_sequel ? finding.sequels : finding.packets, is_sequel});
+          claims_.push_back({&heard.verdict, &finding, is_sequel ? finding.sequels : finding.packets,
+                             is_sequel, open_until(heard.verdict)});
       }
       pair(std::ranges::subrange(claims_.begin() + begin, claims_.end()));
+    }
+    for (size_t i = 0; i < harms_.size(); ++i) {
+      if (std::set<size_t> tried; told_by_[i] == nullptr) find_claim(i, tried);
     }
     // A sequel may be the other half of a deed that has a finding, and so needs no harm of its own.
     for (const Claim& claim : claims_) {
@@ -77,7 +90,9 @@ class Pairing {
   }
 
   static bool is_near(const Claim& claim, const Harm& harm, Nanos slack = kDating) {
-    return distance(*claim.verdict, harm.time) <= slack &&
+    const bool came_while_open = slack >= kDating && harm.kind == Kind::kInject &&
+                                 harm.time > claim.verdict->last_time && harm.time <= claim.open_until;
+    return (distance(*claim.verdict, harm.time) <= slack || came_while_open) &&
            claim.finding->connection.value_or(harm.connection) == harm.connection;
   }
 
@@ -108,33 +123,50 @@ class Pairing {
     }
   }
 
+  static bool fits(const Claim& claim, const Harm& harm) {
+    const auto is_it = [&](const Alternative& reading) { return is_reading_of(harm, reading); };
+    return is_near(claim, harm) &&
+           (is_it(stated(claim)) || std::ranges::any_of(claim.finding->others, is_it));
+  }
+
   // A drop looks like a modification if its connection has an injection at that place, while the packet may
   // still have been inside.
+  bool fits_as_two(const Claim& claim, size_t one, size_t other) const {
+    const bool is_drop_first = harms_[one].kind == Kind::kDrop;
+    const Harm& drop = harms_[is_drop_first ? one : other];
+    const Harm& extra = harms_[is_drop_first ? other : one];
+    const Nanos later = extra.time - drop.time;
+    return claim.finding->kind == Kind::kModify && extra.connection == drop.connection &&
+           later >= -kRunDating && later <= kHopLimit + kRunDating && is_near(claim, drop) &&
+           is_near(claim, extra, kHopLimit + kRunDating) &&
+           is_reading_of(drop, {Kind::kDrop, claim.finding->where}) &&
+           is_reading_of(extra, {Kind::kInject, claim.finding->where});
+  }
+
+  void join(Claim& claim, size_t one, size_t other) {
+    told_by_[one] = told_by_[other] = &claim;
+    other_half_[one] = other;
+    other_half_[other] = one;
+  }
+
   void take_as_two(Claim& claim) {
     if (claim.finding->kind != Kind::kModify) return;
     for (const size_t drop : candidates(claim, {Kind::kDrop, claim.finding->where}, kDating)) {
-      const auto is_its_other_half = [&](size_t extra) {
-        const Nanos later = harms_[extra].time - harms_[drop].time;
-        return harms_[extra].connection == harms_[drop].connection && later >= -kRunDating &&
-               later <= kHopLimit + kRunDating;
-      };
       const std::vector extras =
           candidates(claim, {Kind::kInject, claim.finding->where}, kHopLimit + kRunDating);
-      const auto extra = std::ranges::find_if(extras, is_its_other_half);
+      const auto extra =
+          std::ranges::find_if(extras, [&](size_t each) { return fits_as_two(claim, drop, each); });
       if (extra == extras.end()) continue;
-      told_by_[drop] = told_by_[*extra] = &claim;
-      is_fixed_[drop] = is_fixed_[*extra] = true;
+      join(claim, drop, *extra);
       --claim.unpaired;
     }
   }
 
   // Finds it one more harm by any of its readings: an untold one, or one whose claim can have another.
-  bool displace(const Claim& claim, std::set<size_t>& tried) {  // NOLINT(misc-no-recursion)
+  bool displace(Claim& claim, std::set<size_t>& tried) {  // NOLINT(misc-no-recursion)
     for (const bool is_told : {false, true}) {
       for (size_t i = 0; i < harms_.size(); ++i) {
-        const auto fits = [&](const Alternative& reading) { return is_reading_of(harms_[i], reading); };
-        if ((told_by_[i] != nullptr) != is_told || is_fixed_[i] || !is_near(claim, harms_[i]) ||
-            !(fits(stated(claim)) || std::ranges::any_of(claim.finding->others, fits)) ||
+        if ((told_by_[i] != nullptr) != is_told || other_half_[i] || !fits(claim, harms_[i]) ||
             !tried.insert(i).second || (is_told && !displace(*told_by_[i], tried)))
           continue;
         told_by_[i] = &claim;
@@ -144,10 +176,42 @@ class Pairing {
     return false;
   }
 
+  // The same from the other side, for a harm that the first choices have left over. It becomes the other half
+  // of a claim's harm, or takes the place of one that needs no claim or can have another.
+  bool find_claim(size_t harm, std::set<size_t>& tried) {  // NOLINT(misc-no-recursion)
+    if (harms_[harm].cause == Harm::Cause::kSequel) return true;
+    for (Claim& claim : claims_) {
+      if (claim.unpaired == 0 || !fits(claim, harms_[harm])) continue;
+      told_by_[harm] = &claim;
+      --claim.unpaired;
+      return true;
+    }
+    for (size_t i = 0; i < harms_.size(); ++i) {
+      Claim* const claim = told_by_[i];
+      const std::optional<size_t> half = other_half_[i];
+      if (claim == nullptr) continue;
+      if (!half && fits_as_two(*claim, harm, i)) {
+        join(*claim, harm, i);
+        return true;
+      }
+      if (tried.contains(i) || !(half ? fits_as_two(*claim, harm, *half) : fits(*claim, harms_[harm])))
+        continue;
+      tried.insert({i, harm, half.value_or(i)});
+      told_by_[i] = nullptr;
+      other_half_[i].reset();
+      if (find_claim(i, tried)) {
+        half ? join(*claim, harm, *half) : void(told_by_[harm] = claim);
+        return true;
+      }
+      half ? join(*claim, i, *half) : void(told_by_[i] = claim);
+    }
+    return false;
+  }
+
   const std::vector<Harm>& harms_;
   std::deque<Claim> claims_;
-  std::vector<const Claim*> told_by_;  // These two are by the harm's place in the truth.
-  std::vector<bool> is_fixed_;
+  std::vector<Claim*> told_by_;  // These two are by the harm's place in the truth.
+  std::vector<std::optional<size_t>> other_half_;
   std::set<const Verdict*> groundless_;
 };
 
@@ -228,7 +292,13 @@ class Auditor {
     const std::pair flow(verdict.log, verdict.flow);
     if (verdict.connection) connections_[flow] = *verdict.connection;
     if (!connections_.contains(flow) || verdict.mixed) return;
-    for (const Harm& harm : truth_.harms) {
+    for (size_t i = 0; i < truth_.harms.size(); ++i) {
+      const Harm& harm = truth_.harms[i];
+      // A guest may migrate and come back within one block. Another tagger then has the packets in between.
+      const Pairing::Claim* claim = pairing_.claim_on(i);
+      if (claim != nullptr && claim->verdict->log != verdict.log && claim->verdict->flow != kStrayFlow &&
+          distance(*claim->verdict, harm.time) <= kStamping)
+        continue;
       if (harm.kind != Kind::kInject && harm.time > verdict.first_time + kStamping &&
           harm.time < verdict.last_time - kStamping && harm.connection == connections_.at(flow))
         condemn(verdict, "it holds a harm: " + describe(harm));

@@ -158,6 +158,44 @@ TEST_F(CloudAudit, AFindingGivesWayToOneThatHasNoOtherDeed) {
   EXPECT_THAT(result().untold, IsEmpty());
 }
 
+TEST_F(CloudAudit, N6700_AGuestMayMigrateAndComeBackWithinABlock) {
+  Verdict abroad = harmed();
+  abroad.packets = 30;
+  abroad.first_time = 5300 * kMillisecond;
+  abroad.last_time = 5700 * kMillisecond;
+  harmed().packets = 70;
+  retell(Outcome::kClean);
+  abroad.block = 10;
+  list.push_back({.read = 7 * kSecond, .verdict = abroad, .sequence = 10});
+  EXPECT_THAT(result().wrong, ElementsAre(HasSubstr("it holds")));
+  list.back().verdict.log = 2;
+  EXPECT_THAT(result().wrong, IsEmpty());
+  list.back().verdict.last_time = 5400 * kMillisecond;
+  EXPECT_THAT(result().wrong, ElementsAre(HasSubstr("it holds")));
+}
+
+// The plain drop's finding chooses first, and takes the only loss that could be half of the modification.
+TEST_F(CloudAudit, N6700_AStoppedGuestsLossesLeaveOneForAnInjection) {
+  truth.harms = {{Harm::Cause::kDeed, Kind::kInject, Place::kLastLink, ends, 5100 * kMillisecond},
+                 {Harm::Cause::kLife, Kind::kDrop, Place::kLastLink, ends, 5500 * kMillisecond},
+                 {Harm::Cause::kLife, Kind::kDrop, Place::kLastLink, ends, 5700 * kMillisecond}};
+  harmed().findings.push_back({.kind = Kind::kModify, .packets = 1, .where = "fw>exit", .connection = ends});
+  harmed().findings.back().others = {{Kind::kDrop, "fw>exit"}, {Kind::kInject, "fw>exit"}};
+  EXPECT_THAT(result().wrong, IsEmpty());
+  truth.harms.push_back(truth.harms[1]);
+  EXPECT_THAT(result().wrong, ElementsAre(HasSubstr("nothing tells")));
+}
+
+TEST_F(CloudAudit, AnInjectionMayLieInAQuietBlockUntilTheNextBegins) {
+  truth.harms[0].kind = harmed().findings[0].kind = Kind::kInject;
+  harmed().last_time = 5100 * kMillisecond;
+  list[6].verdict.first_time = 6300 * kMillisecond;
+  for (const auto& [ms, is_right] : {std::pair{6200, true}, {6400, false}}) {
+    truth.harms[0].time = ms * kMillisecond;
+    EXPECT_EQ(result().wrong.empty(), is_right) << ms;
+  }
+}
+
 TEST_F(CloudAudit, FindsALostAndARepeatedVerdict) {
   list.erase(list.begin() + 8);
   EXPECT_THAT(result().wrong, ElementsAre(HasSubstr("out of sequence"), HasSubstr("900 packets of 1000")));
