@@ -1,6 +1,6 @@
 # N7200: A tagger in the kernel calls its log complete beyond its audit.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A developer (a model), while tracing four false `inject` findings of a first draft for [N5304](N5304-taps-stall-at-a-port-change.md).

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "os/temp_folder.h"
+#include "tap/tagger_settings.h"
 #include "tapd/handover.h"
 #include "tests/kernel/privilege.h"
 #include "tests/kernel/recording_sink.h"
@@ -35,15 +36,15 @@ class WatchedPumpTest : public kernel::InOwnNetwork {
     function.mutable_witness()->add_return_points("lo:tx:5002");
   }
 
-  void open(bool succeeds) {
+  void open(bool succeeds, tap::Role role = tap::Role::kWitness) {
     std::vector<io::UdpSocket> sockets;
     for (const char* address : {"127.0.0.1:5003", "127.0.0.1:5004"})
       sockets.push_back(std::move(*io::UdpSocket::open(address)));
     ASSERT_TRUE(sockets.back().tell_origins());
     pump = std::make_unique<TapPump>(
-        tap::TapOptions{tap::Role::kWitness, "tap", succeeds ? 2U : 1U}, std::move(sockets), nullptr,
+        tap::TapOptions{role, "tap", succeeds ? 2U : 1U}, std::move(sockets), nullptr,
         std::move(*kernel::Watcher::open(
-            {.role = tap::Role::kWitness, .node = "tap", .succeeds = succeeds, .adds_clsact = true})));
+            {.role = role, .node = "tap", .succeeds = succeeds, .adds_clsact = true})));
   }
 
   // Leaves a new pump with the chain set, which has yet to take over.
@@ -130,6 +131,22 @@ TEST_F(WatchedPumpTest, ALogThatIsCalledCompleteHasAllThatWaitedInTheRing) {
   EXPECT_THAT(logged, testing::ElementsAre(5000, 4995));
   EXPECT_EQ(envelopes.size(), 5);
   EXPECT_EQ(pump->stats().sent + pump->stats().send_failures, 0);
+}
+
+TEST_F(WatchedPumpTest, N7200_ATaggersLogIsCompleteOnlyAsFarAsItsAudit) {
+  pump.reset();
+  open(false, tap::Role::kTagger);
+  pb::Chain tagged = tap::default_chain(1, Key{});
+  tagged.set_vni(kVni);
+  tagged.mutable_tagger()->set_node("tap");
+  tagged.mutable_tagger()->add_points("lo:tx:5001");
+  ASSERT_TRUE(pump->set_chain(tagged));
+  pull({.subscribe = {{.key = {1}}}});
+  for (int round = 0; round < 20; ++round) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+    const Nanos complete = pull();
+    EXPECT_LE(complete, pump->watcher()->audited_through());
+  }
 }
 
 TEST_F(WatchedPumpTest, AShedChainsPacketsAreCountedExactlyAndNotLogged) {
