@@ -8,9 +8,9 @@ The first lost no verdict. The second was unsound, and is taken out.
 | [N6600](bugs/N6600-step-rows-part-replicas.md) | Replicas with different step rows expired different verdicts | Fixed |
 | [N6601](bugs/N6601-leaders-clock-dates-polls.md) | Errors of the leader's clock added up, and stale data read as current | Fixed |
 | [N6602](bugs/N6602-woken-leader-says-current.md) | A deposed leader that had stood still gave ages that were too small | Fixed |
-| [N6603](bugs/N6603-whole-ledger-stands-still.md) | So does a whole group that has stood still, for a verifier that is cut off | Open |
+| [N6603](bugs/N6603-whole-ledger-stands-still.md) | So does a whole group that has stood still, for a verifier that is cut off | Fixed since |
 | [N6604](bugs/N6604-keepalive-uncounted-after-failover.md) | Two harmed keepalives were told only as sequels | Open, not traced |
-| [N6605](bugs/N6605-idle-chain-behind-once.md) | One read called an idle chain behind | Open, not traced |
+| [N6605](bugs/N6605-idle-chain-behind-once.md) | One read called an idle chain behind | Fixed since |
 
 The first four came from reading. No random run found any of them, since none stops a ledger's clock, slows only answers, or gives replicas different step rows.
 

@@ -7,12 +7,6 @@ namespace {
 constexpr Nanos kUnaskedPerChain = 200 * kMicrosecond;
 constexpr Nanos kLongestUnasked = 500 * kMillisecond;
 
-// Two monotonic clocks differ in rate by less than one part in this many.
-constexpr Nanos kDriftDivisor = 500;
-
-// A leader's clock that gains this much more shows that the verifier's has stood still.
-constexpr Nanos kLeastSleep = 10 * kMillisecond;
-
 }  // namespace
 
 pb::FreshnessReply Freshness::take(const pb::FreshnessReport& report, uint64_t commands, Nanos now) {
@@ -21,6 +15,7 @@ pb::FreshnessReply Freshness::take(const pb::FreshnessReport& report, uint64_t c
   const bool well_formed = report.roster().chains_size() == report.roster().epochs_size() &&
                            report.late_chains_size() == report.late_ages_size();
 
+  pb::FreshnessReply reply;
   // A deposed leader may lack verdicts that the report counts on.
   if (report.serial() > owner.serial && has_roster && well_formed && report.commands() <= commands) {
     owner.serial = report.serial();
@@ -31,7 +26,11 @@ pb::FreshnessReply Freshness::take(const pb::FreshnessReport& report, uint64_t c
         owner.epochs[report.roster().chains(i)] = report.roster().epochs(i);
       }
     }
-    const Nanos made_at = report.clock() == clock_ ? std::clamp(report.made_at(), kLongAgo, now) : kLongAgo;
+    const auto reckoned = static_cast<Nanos>(std::min<uint64_t>(report.reckoned(), kForever / 2));
+    owner.heard_at =
+        report.clock() == clock_ ? std::min(bounded(report.made_at()) - reckoned, now) : kLongAgo;
+    const Nanos made_at = std::min(owner.heard_at + std::min(reckoned, kLongestReckoning), now);
+    reply.set_again(reckoned > kLongestReckoning || owner.heard_at < latest_watch_);
     owner.complete_at = moment_of(report.default_age(), made_at);
     owner.late.clear();
     for (int i = 0; i < report.late_chains_size(); ++i) {
@@ -39,7 +38,6 @@ pb::FreshnessReply Freshness::take(const pb::FreshnessReport& report, uint64_t c
     }
   }
 
-  pb::FreshnessReply reply;
   reply.set_clock(clock_);
   reply.set_now(now);
   reply.set_roster_version(owner.roster_version);
@@ -58,9 +56,22 @@ std::vector<ChainId> Freshness::displaced(uint64_t owner, const std::function<ui
   return chains;
 }
 
-Nanos Freshness::complete_at(ChainId chain, uint64_t owner, uint64_t epoch) const {
+pb::ClockWatch Freshness::read_clock(const pb::ClockWatch& watch, Nanos now) {
+  pb::ClockWatch reading;
+  reading.set_clock(clock_);
+  reading.set_now(now);
+  if (watch.clock() == clock_) reading.set_since(watch.since());
+  latest_watch_ = std::max(latest_watch_, std::min(watched_since(watch), now));
+  return reading;
+}
+
+Nanos Freshness::watched_since(const pb::ClockWatch& watch) const {
+  return watch.clock() == clock_ ? watch.since() : kForever;
+}
+
+Nanos Freshness::complete_at(ChainId chain, uint64_t owner, uint64_t epoch, Nanos since) const {
   const Owner* found = owners_.find(owner);
-  if (found == nullptr) return kLongAgo;
+  if (found == nullptr || found->heard_at < since) return kLongAgo;
   const Owner& said = *found;
   const auto held = said.epochs.find(chain);
   if (held == said.epochs.end() || held->second != epoch) return kLongAgo;
@@ -130,6 +141,7 @@ pb::FreshnessReport Reporter::report(Nanos now) {
   report.set_commands(commands_);
   report.set_clock(leader_.clock());
   report.set_made_at(leader_time(now));
+  report.set_reckoned(report.made_at() - leader_.now());
 
   const Nanos ask_again = std::min(kLongestUnasked, std::ssize(held_) * kUnaskedPerChain);
   Nanos oldest_on_time = now;
@@ -155,11 +167,12 @@ pb::FreshnessReport Reporter::report(Nanos now) {
 bool Reporter::take(const pb::FreshnessReply& reply, Nanos now) {
   const bool new_leader = reply.clock() != leader_.clock();
   const Nanos passed = now - std::exchange(asked_at_, reported_at_);
-  if (!new_leader && reply.now() > leader_.now() + passed + passed / kDriftDivisor + kLeastSleep) woke_ = now;
+  if (!new_leader && reply.now() > leader_.now() + passed + passed / kDriftDivisor + kLeastStandstill)
+    woke_ = now;
   leader_ = reply;
   replied_at_ = now;
   wait_ = new_leader ? 0 : std::max(now - reported_at_, wait_ - wait_ / 32);
-  return new_leader;
+  return new_leader || reply.again();
 }
 
 }  // namespace cw::ledger

@@ -22,8 +22,13 @@ class Freshness {
   // of it otherwise. It looks once a second.
   std::vector<ChainId> displaced(uint64_t owner, const std::function<uint64_t(ChainId)>& epoch_of, Nanos now);
 
-  // kLongAgo unless the chain's present owner has vouched for it in its present epoch.
-  Nanos complete_at(ChainId chain, uint64_t owner, uint64_t epoch) const;
+  // kLongAgo unless the chain's present owner has vouched for it in its present epoch, in a report that
+  // counts from `since` or later.
+  Nanos complete_at(ChainId chain, uint64_t owner, uint64_t epoch, Nanos since = kLongAgo) const;
+
+  // For a gateway's LeaderWatch: the `since` of its query, and the reading for the answer.
+  Nanos watched_since(const pb::ClockWatch& watch) const;
+  pb::ClockWatch read_clock(const pb::ClockWatch& watch, Nanos now);
 
   void forget_silent_owners(Nanos now) { owners_.forget_unused(now); }
 
@@ -36,11 +41,13 @@ class Freshness {
     uint64_t roster_version = 0;
     boost::unordered_flat_map<ChainId, uint64_t> epochs;
     Nanos epochs_checked_at = kLongAgo;
+    Nanos heard_at = kLongAgo;  // The time of our reply from which its last report counted.
     Nanos complete_at = kLongAgo;
     boost::unordered_flat_map<ChainId, Nanos> late;
   };
 
   uint64_t clock_;
+  Nanos latest_watch_ = kLongAgo;  // When a gateway last began to watch.
   Sessions<Owner> owners_{kMostOwners, kForgetAfter};
 };
 
@@ -81,7 +88,7 @@ class Reporter {
   // What the leader asks for between two reports.
   Nanos least_gap() const { return leader_.least_gap_ms() * kMillisecond; }
 
-  // Takes the reply to the last report. Returns whether the leader is new, and so could make no use of that.
+  // Takes the reply to the last report. Returns whether another is due at once, as when the leader is new.
   bool take(const pb::FreshnessReply& reply, Nanos now);
 
  private:

@@ -179,10 +179,10 @@ const ChainList& Machine::chain(ChainId id) const {
   return found == chains_.end() ? unclaimed_ : found->second;
 }
 
-Age Machine::age(const ChainList& chain, Nanos now) const {
+Age Machine::age(const ChainList& chain, Nanos now, Nanos since) const {
   if (!leadership_.freshness) return kUnknownAge;
   const pb::ChainHead& head = chain.head();
-  return age_of(leadership_.freshness->complete_at(chain.id(), head.owner(), head.epoch()), now);
+  return age_of(leadership_.freshness->complete_at(chain.id(), head.owner(), head.epoch(), since), now);
 }
 
 void Machine::keep_time(Nanos now, Nanos wall, uint64_t boot) {

@@ -54,8 +54,15 @@ class Machine final : public raft::StateMachine {
   };
   Leadership& leadership() { return leadership_; }
 
-  Age age(const ChainList& chain, Nanos now) const;
-  Age age(ChainId id, Nanos now) const { return age(chain(id), now); }
+  // By reports that count from `since` or later.
+  Age age(const ChainList& chain, Nanos now, Nanos since = kLongAgo) const;
+  Age age(ChainId id, Nanos now, Nanos since = kLongAgo) const { return age(chain(id), now, since); }
+
+  // The `since` for a query: src/ledger/leader_watch.h.
+  Nanos watched_since(const auto& query) const {
+    return query.has_watch() && leadership_.freshness ? leadership_.freshness->watched_since(query.watch())
+                                                      : kLongAgo;
+  }
 
   // A leader runs the ledger's clock on from the last stamp, by its own steady clock. So no time is counted
   // twice, and none between leaders on different machines. `boot` names that clock, or is 0. It calls

@@ -23,11 +23,13 @@ bool is_late(Age age) { return age == kUnknownAge || age > kLateAge; }
 
 class AnswerWriter {
  public:
-  AnswerWriter(const Machine& machine, Nanos now) : machine_(machine) { answer_.set_now(now); }
+  AnswerWriter(const Machine& machine, Nanos now, Nanos since) : machine_(machine), since_(since) {
+    answer_.set_now(now);
+  }
 
   Status add(ChainId id, Watch& watch) {
     const ChainList& chain = machine_.chain(id);
-    const Age age = machine_.age(chain, answer_.now());
+    const Age age = machine_.age(chain, answer_.now(), since_);
     if (!is_late(age)) answer_.set_on_time_age(std::max(answer_.on_time_age(), age));
     const bool said_on_time = watch.complete_at == Watch::kOnTime;
     const bool holds =
@@ -67,6 +69,7 @@ class AnswerWriter {
   }
 
   const Machine& machine_;
+  const Nanos since_;
   pb::PollAnswer answer_;
   ChainId last_id_ = 0;
   uint64_t sent_ = 0;
@@ -98,7 +101,7 @@ Result<pb::PollAnswer> PollSessions::answer(const Machine& machine, const pb::Po
   for (const ChainId id : query.dropped()) chains->erase(id);
   for (int i = 0; i < query.chains_size(); ++i) (*chains)[query.chains(i)] = {query.from(i), kUnsaid};
 
-  AnswerWriter writer(machine, now);
+  AnswerWriter writer(machine, now, machine.watched_since(query));
   for (auto at = chains->lower_bound(query.first_chain()); at != chains->end(); ++at) {
     if (query.end_chain() != 0 && at->first >= query.end_chain()) break;
     if (Status added = writer.add(at->first, at->second); !added) return added.error();

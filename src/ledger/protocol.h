@@ -38,6 +38,15 @@ inline constexpr Nanos kBehindAfter = 1970 * kMillisecond;
 // chain.
 inline constexpr Nanos kBlockUnderWay = 2 * kSecond;
 
+// Two monotonic clocks differ in rate by less than one part in this many.
+inline constexpr Nanos kDriftDivisor = 500;
+
+// A clock that loses this much more has stood still.
+inline constexpr Nanos kLeastStandstill = 10 * kMillisecond;
+
+// A report is dated at most this long after the reply from which its verifier reckoned the leader's time.
+inline constexpr Nanos kLongestReckoning = kSecond;
+
 // So that a sum of a few cannot overflow.
 inline Nanos bounded(Nanos time) { return std::clamp(time, kLongAgo / 2, kForever / 2); }
 

@@ -103,7 +103,7 @@ Result<pb::FlowList> read_flows(const Machine& machine, const pb::FlowQuery& que
   }
   if (!listing.status()) return listing.status().error();
   list.set_next_sequence(chain.next_sequence());
-  list.set_age(machine.age(chain, now));
+  list.set_age(machine.age(chain, now, machine.watched_since(query)));
   list.set_expired(Period().reaches_expired(chain.head()));
   list.set_lost(Period().reaches_loss(chain.head(), list.age()));
   return list;

@@ -201,7 +201,7 @@ Result<pb::IncidentList> IncidentSearch::answer(const Machine& machine, Nanos no
   for (auto bound = bounds_.begin(); const ChainId id : query.chains()) {
     const ChainList& chain = machine.chain(id);
     const pb::ChainHead& head = chain.head();
-    const Age age = machine.age(chain, now);
+    const Age age = machine.age(chain, now, machine.watched_since(query));
     list.add_ages(age);
     list.add_next_sequences(chain.next_sequence());
     if (head.expired_incident() > query.after() &&

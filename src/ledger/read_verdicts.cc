@@ -158,7 +158,7 @@ Result<pb::VerdictSlice> read_verdicts(const Machine& machine, const pb::Verdict
   slice.set_chain(query.chain());
   slice.set_oldest_sequence(chain.head().oldest_sequence());
   slice.set_next_sequence(chain.next_sequence());
-  slice.set_age(machine.age(chain, now));
+  slice.set_age(machine.age(chain, now, machine.watched_since(query)));
   slice.set_wall(machine.wall_at(now));
   const pb::ChainHead& head = chain.head();
   slice.set_expired(query.from() < slice.from() && slice.from() == head.oldest_sequence() &&

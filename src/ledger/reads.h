@@ -19,7 +19,7 @@ class IncidentSearch {
  public:
   IncidentSearch(pb::IncidentQuery query, Nanos asked_at);
 
-  uint64_t revision() const { return query_.revision(); }
+  const pb::IncidentQuery& query() const { return query_; }
   Nanos asked_at() const { return asked_at_; }
 
   // The chains that it has yet to look into. Call step() until there are none.

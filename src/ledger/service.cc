@@ -27,9 +27,19 @@ void add_ages(const Machine& machine, Nanos now, pb::LedgerCommand::Tick& tick) 
   }
 }
 
+Freshness& freshness_of(Machine& machine, Runtime& runtime) {
+  std::optional<Freshness>& freshness = machine.leadership().freshness;
+  return freshness ? *freshness : freshness.emplace(runtime.random() | 1);
+}
+
+// Adds what every answer tells its gateway.
 template <typename Answer>
-Result<Answer> with_withdrawals(Result<Answer> answer, const Machine& machine, uint64_t revision) {
-  if (answer) machine.withdrawals().list_after(revision, *answer->mutable_withdrawn());
+Result<Answer> completed(Result<Answer> answer, Machine& machine, const auto& query, Runtime& runtime,
+                         Nanos now) {
+  if (!answer) return answer;
+  machine.withdrawals().list_after(query.revision(), *answer->mutable_withdrawn());
+  if (query.has_watch())
+    *answer->mutable_watch() = freshness_of(machine, runtime).read_clock(query.watch(), now);
   return answer;
 }
 
@@ -53,9 +63,9 @@ void Service::serve_read(Method method, Result<Answer> (*read)(const Machine&, c
     const bool confirm = needs_confirming(query) || !host_.seems_to_lead(group);
     Runtime::Task answer = [this, read, group, query = std::move(query), reply] {
       Machine* found = machine_on_time(group);
-      reply(found == nullptr
-                ? no_verdicts(group)
-                : with_withdrawals(read(*found, query, runtime_.now()), *found, query.revision()));
+      const Nanos now = runtime_.now();
+      reply(found == nullptr ? no_verdicts(group)
+                             : completed(read(*found, query, now), *found, query, runtime_, now));
     };
     // After the reports that came with it, which a busy thread may not have read yet.
     if (!confirm) return runtime_.after(0, std::move(answer));
@@ -94,9 +104,10 @@ void Service::go_on(Search search) {
   if (found == nullptr) return search.reply(no_verdicts(search.group));
   search.state.step(*found);
   const int left = search.state.left();
+  const Nanos now = runtime_.now();
   if (left == 0)
     return search.reply(
-        with_withdrawals(search.state.answer(*found, runtime_.now()), *found, search.state.revision()));
+        completed(search.state.answer(*found, now), *found, search.state.query(), runtime_, now));
   searches_.emplace(left, std::move(search));
 }
 
@@ -206,11 +217,10 @@ void Service::write(raft::GroupId group, std::string command, Runtime::Reply rep
 Result<pb::FreshnessReply> Service::take_report(raft::GroupId group, const pb::FreshnessReport& report) {
   Machine* found = machine_on_time(group);
   if (found == nullptr) return no_verdicts(group);
-  std::optional<Freshness>& freshness = found->leadership().freshness;
-  if (!freshness) freshness.emplace(runtime_.random() | 1);
-  pb::FreshnessReply reply = freshness->take(report, found->meta().commands(), runtime_.now());
+  Freshness& freshness = freshness_of(*found, runtime_);
+  pb::FreshnessReply reply = freshness.take(report, found->meta().commands(), runtime_.now());
   const auto epoch_of = [&](ChainId chain) { return found->chain(chain).head().epoch(); };
-  for (const ChainId chain : freshness->displaced(report.owner(), epoch_of, runtime_.now()))
+  for (const ChainId chain : freshness.displaced(report.owner(), epoch_of, runtime_.now()))
     reply.add_displaced(chain);
   reply.set_least_gap_ms(pressure_.report_gap() / kMillisecond);
   return reply;

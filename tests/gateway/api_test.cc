@@ -190,6 +190,7 @@ TEST_F(Api, ALeaderThatIsCutOffFromItsGroupAnswersNothing) {
 TEST_F(Api, AReadOfSeveralGroupsIsBehindWhileOneIsSilent) {
   claim(kVoice);
   directory.set_group(1, {"nowhere:0"});
+  restart_gateway();
   EXPECT_EQ(get("/v1/chains")->body["chains"][0]["freshness"]["behind"], true);
   EXPECT_EQ(get("/v1/incidents")->body["freshness"]["behind"], true);
 }

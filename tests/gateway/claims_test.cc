@@ -616,6 +616,7 @@ TEST_F(Claims, ALateStreamGivesTheSlowGroupsFreshIncidentAndOnlyOneOldOne) {
   world.network().filter = [](const sim::Packet& packet) {
     return packet.to == "gateway:0" ? 350 * kMillisecond : 0;
   };
+  restart_gateway();  // Its search for the leaders makes the stream late.
   const auto stream = send("/v1/incidents?type=tampering&last=1&follow=true");
   world.run_for(15 * kSecond);
   EXPECT_THAT(column(stream->lines_with("id"), "chain"),

@@ -1,8 +1,6 @@
 // Verdict groups keep changes in memory for seconds. Here they meet faults while verdicts are written, read,
 // copied and expired.
 
-#include <gtest/gtest-spi.h>
-
 #include <ranges>
 
 #include "gateway/tenant/limits.h"
@@ -223,22 +221,129 @@ TEST_P(StrandedGateway, N6602_TakesNoAgeFromADeposedLeaderThatHasJustWoken) {
 INSTANTIATE_TEST_SUITE_P(Pauses, StrandedGateway,
                          testing::Values(700 * kMillisecond, 1400 * kMillisecond, 5 * kSecond));
 
-TEST(StillLedger, Open_N6603_UnderstatesNoAgeWhenAllItsReplicasWakeTogether) {
-  constexpr Nanos kStandstill = 5 * kSecond;
-  Cluster cluster;
-  const SteadyWriter writer(cluster);
-  const CheckedReader reader(cluster, writer);
-  cluster.world.run_for(2 * kSecond);
-  for (int i = 0; i < Cluster::kReplicas; ++i) cluster.replica(i).pause();
-  cluster.world.network().isolate(cluster.verifier().address());
-  cluster.world.run_for(kStandstill);
-  for (int i = 0; i < Cluster::kReplicas; ++i) {
-    cluster.replica(i).lose_time(kStandstill);
-    cluster.replica(i).resume();
+// All the replicas are on one machine, which is paused, and whose clocks do not know.
+class StillLedger : public testing::TestWithParam<Nanos>, public Cluster {
+ protected:
+  StillLedger() { world.run_for(2 * kSecond); }
+
+  void stand_still() {
+    for (int i = 0; i < kReplicas; ++i) replica(i).pause();
+    world.run_for(GetParam());
+    for (int i = 0; i < kReplicas; ++i) {
+      replica(i).lose_time(GetParam());
+      replica(i).step_wall(-GetParam());
+      replica(i).resume();
+    }
   }
-  cluster.world.run_for(4 * kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(reader.oldest_called_current, ledger::kBehindAfter), "");
+
+  // Each kind of read, again and again. No chain is complete past `complete`.
+  void expect_no_age_too_small(Nanos complete) {
+    for (const Nanos end = world.now() + 3 * kSecond; world.now() < end; world.run_for(30 * kMillisecond)) {
+      for (const char* target : {"/v1/chains/web/verdicts", "/v1/chains/web/flows", "/v1/chains?name=web",
+                                 "/v1/incidents?chain=web"}) {
+        const Nanos least = world.now() - complete - ledger::kLeastStandstill;
+        const Json age = get(target)->body.at("freshness").at("age_ms");
+        if (age.is_null()) continue;
+        ASSERT_GE(age.get<Nanos>() * kMillisecond, least) << target;
+      }
+    }
+  }
+
+  void expect_current() { EXPECT_EQ(get("/v1/chains/web/verdicts")->body["freshness"]["behind"], false); }
+
+  SteadyWriter writer_{*this};
+};
+
+TEST_P(StillLedger, N6603_UnderstatesNoAgeWhenAllItsReplicasWakeTogether) {
+  const CheckedReader reader(*this, writer_);
+  world.run_for(2 * kSecond);
+  world.network().isolate(verifier().address());
+  stand_still();
+  world.run_for(4 * kSecond);
+  EXPECT_LE(reader.oldest_called_current, ledger::kBehindAfter);
+  EXPECT_LE(reader.most_understated, ledger::kLeastStandstill);
 }
+
+TEST_P(StillLedger, N6603_NorInAGatewaysFirstRead) {
+  world.network().isolate(verifier().address());
+  const Nanos cut_at = world.now();
+  stand_still();
+  expect_no_age_too_small(cut_at);
+  world.network().heal();
+  world.run_for(6 * kSecond);  // The write that was lost must time out.
+  expect_current();
+}
+
+TEST_P(StillLedger, N6603_NorThroughAGatewayThatHasOnlyJustStarted) {
+  gateway(0).kill();
+  world.network().isolate(verifier().address());
+  const Nanos cut_at = world.now();
+  stand_still();
+  gateway(0).start();
+  expect_no_age_too_small(cut_at);
+}
+
+// Its verifier had counted the leader's clock on into the standstill.
+TEST_P(StillLedger, N6603_NorByAReportThatWasHeldUpUntilAfterwards) {
+  writer_.stopped = true;
+  world.run_for(kSecond);
+  const Nanos began = world.now();
+  Nanos made_at = 0;
+  world.network().filter = [&](const sim::Packet& packet) -> Nanos {
+    if (packet.from != verifier().address()) return 0;
+    if (made_at != 0 || packet.method != ledger::kReport) return 1000 * kSecond;
+    made_at = world.now();
+    return began + GetParam() + 1100 * kMillisecond - made_at;
+  };
+  stand_still();
+  ASSERT_NE(made_at, 0);
+  expect_no_age_too_small(made_at);
+  world.network().filter = nullptr;
+}
+
+TEST_P(StillLedger, N6603_AVerifierInReachIsSoonCurrentAgain) {
+  stand_still();
+  world.run_for(2500 * kMillisecond);
+  expect_current();
+}
+
+INSTANTIATE_TEST_SUITE_P(Standstills, StillLedger,
+                         testing::Values(400 * kMillisecond, 5 * kSecond, 100 * kSecond));
+
+class NewLeader : public testing::TestWithParam<int>, public Cluster {
+ protected:
+  // One chain is idle, and the other has the least slack that a healthy one has.
+  NewLeader() : Cluster(GetParam()) {
+    complete_at[kSecret] = [](Nanos now) { return now - 1500 * kMillisecond; };
+    claim(kWeb);
+    claim(kSecret);
+    world.run_for(2 * kSecond + GetParam() * 37 * kMillisecond);
+  }
+
+  void expect_current_throughout() {
+    for (const Nanos end = world.now() + 3 * kSecond; world.now() < end; world.run_for(20 * kMillisecond)) {
+      const auto idle = send("/v1/chains/web/verdicts");
+      ASSERT_EQ(get("/v1/chains/secret/verdicts", "zeta")->body["freshness"]["behind"], false);
+      ASSERT_TRUE(world.run_until([&] { return idle->ended; }, kSecond));
+      ASSERT_EQ(idle->body["freshness"]["behind"], false);
+    }
+  }
+};
+
+TEST_P(NewLeader, N6605_NoReadIsBehindWhenTheLeadIsHandedOver) {
+  sim::Process& former = *leader(1);
+  const sim::Process& next = replica(&former == &replica(0) ? 1 : 0);
+  ASSERT_TRUE(former.program<Replica>()->host.transfer_leadership(1, next.address()));
+  expect_current_throughout();
+  EXPECT_NE(leader(1), &former);
+}
+
+TEST_P(NewLeader, N6603_NoReadIsBehindWhenAGatewayStarts) {
+  restart_gateway();
+  expect_current_throughout();
+}
+
+INSTANTIATE_TEST_SUITE_P(Moments, NewLeader, testing::Range(1, 9));
 
 // An answer that was slow to come back looks like one that a busy leader was slow to give.
 class SlowAnswers : public testing::Test, public Cluster {

@@ -121,6 +121,11 @@ sim::Process* Cluster::leader(uint32_t group) {
 
 VerdictSink& Cluster::sink() { return verifier().program<Verifier>()->sink; }
 
+void Cluster::restart_gateway() {
+  gateway(0).kill();
+  gateway(0).start();
+}
+
 void Cluster::claim(ChainId chain) {
   sink().claim(
       chain, group_of(chain), 1,

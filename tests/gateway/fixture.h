@@ -66,6 +66,7 @@ class Cluster {
   sim::Process& verifier() { return *world.find("verifier:0"); }
   sim::Process* leader(uint32_t group);
   VerdictSink& sink();
+  void restart_gateway();  // The first. It then knows no group's leader.
 
   // Each runs the world until it is done. The verifier vouches for a claimed chain up to the present.
   void claim(ChainId chain);

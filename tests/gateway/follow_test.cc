@@ -331,7 +331,7 @@ TEST_F(Follow, AmongThousandsOnlyTheChainsThatChangeCostBytes) {
   };
   world.run_for(2 * kSecond);
   EXPECT_GE(messages, 2 * 40);
-  EXPECT_LT(largest, 40);
+  EXPECT_LT(largest, 40 + 25);  // The 25 are the reading of the leader's clock.
   EXPECT_EQ(stream->lines.back()["status"]["behind_chains"].size(), chains.size() - 2);
 
   save(kLast, {clean(0, 0)});

@@ -217,6 +217,7 @@ Followers::Part Followers::next_part(Group& group, ChainId from) {
   if (group.session == 0) {
     group.session = ledger_.runtime().random() | 1;
     group.previous = 0;
+    group.watched_since.reset();
   }
   Part part;
   pb::PollQuery& query = part.query;
@@ -247,11 +248,11 @@ void Followers::poll(uint32_t id, ChainId from) {
   const auto part = std::make_shared<Part>(next_part(group, from));
   ledger_.read_now<pb::PollAnswer>(
       id, ledger::kPoll, part->query, [=, this, &group](const auto& answer, Nanos asked_at) {
-        const bool in_step = answer && is_whole(*answer);
+        const bool in_step = answer && is_whole(*answer) && keeps_watch(group, answer->watch());
         Runtime& runtime = ledger_.runtime();
         group.is_prompt = in_step && runtime.now() - asked_at < kPromptAnswer;
         if (!answer || group.confirming) note_silence(*part, !answer);
-        if (in_step) deliver(*part, *answer, asked_at);
+        if (in_step) deliver(id, *part, *answer, asked_at);
         if (in_step) group.previous = answer->now();
         if (!in_step) group.session = 0;
         if (answer && answer->lost() && part->query.previous() != 0) return poll(id, from);
@@ -262,13 +263,19 @@ void Followers::poll(uint32_t id, ChainId from) {
       });
 }
 
+// A session remembers ages, which hold only for the watch of the leader's clock under which they were given.
+bool Followers::keeps_watch(Group& group, const pb::ClockWatch& reading) {
+  if (!reading.has_since()) return true;
+  return std::exchange(group.watched_since, reading.since()).value_or(reading.since()) == reading.since();
+}
+
 void Followers::note_silence(const Part& part, bool silent) {
   for (const auto& [id, feed] : part.feeds) {
     for (const Follower& follower : feed->followers) follower.place->silent = silent;
   }
 }
 
-void Followers::deliver(const Part& part, const pb::PollAnswer& answer, Nanos asked_at) {
+void Followers::deliver(uint32_t group, const Part& part, const pb::PollAnswer& answer, Nanos asked_at) {
   auto slice = answer.slices().begin();
   int listed = 0;
   ChainId last_listed = 0;
@@ -282,7 +289,7 @@ void Followers::deliver(const Part& part, const pb::PollAnswer& answer, Nanos as
       last_listed = id;
     }
     // Only a confirmed leader's list of a retired chain is known to be whole.
-    const ledger::Age age = feed->watch.age(answer);
+    const ledger::Age age = ledger_.checked(group, feed->watch.age(answer), answer, asked_at);
     const Nanos complete_at =
         part.query.unconfirmed() ? ledger::moment_of(age, asked_at) : ledger_.complete_at(id, age, asked_at);
     for (const Follower& follower : feed->followers) {

@@ -84,6 +84,7 @@ class Followers {
     Nanos previous = 0;            // When the leader gave its last answer, on its own clock.
     bool is_prompt = false;        // The last poll was answered too soon for an election to fit in.
     std::vector<ChainId> dropped;  // Since the last poll.
+    std::optional<Nanos> watched_since;
   };
   struct Part {
     pb::PollQuery query;
@@ -95,8 +96,9 @@ class Followers {
   static void drop_closed(Group& group);
   void poll(uint32_t group, ChainId from);
   Part next_part(Group& group, ChainId from);
+  static bool keeps_watch(Group& group, const pb::ClockWatch& reading);
   static void note_silence(const Part& part, bool silent);
-  void deliver(const Part& part, const pb::PollAnswer& answer, Nanos asked_at);
+  void deliver(uint32_t group, const Part& part, const pb::PollAnswer& answer, Nanos asked_at);
   void catch_up(const Follower& follower);
   void read_lagging(const std::shared_ptr<VerdictStream>& stream);
 

@@ -7,6 +7,7 @@ namespace cw::node::tenant {
 namespace {
 
 constexpr Nanos kReadTimeout = 1500 * kMillisecond;
+constexpr Nanos kWatchEvery = kSecond;
 
 }  // namespace
 
@@ -56,6 +57,18 @@ void LedgerAccess::check_tokens() {
                                   checked_at_ = std::max(checked_at_, asked_at);
                               });
   }
+}
+
+// So that a request finds its group's leader watched already.
+void LedgerAccess::keep_watching() {
+  for (const auto& [id, group] : directory_.groups()) {
+    if (id != 0 && watches_[id].heard_at() < runtime_.now() - kWatchEvery / 2) read_clock(id);
+  }
+  runtime_.after(kWatchEvery - runtime_.now() % kPollEvery, [this] { keep_watching(); });
+}
+
+void LedgerAccess::read_clock(uint32_t group) {
+  read_now<pb::SummaryList>(group, ledger::kReadSummaries, pb::SummaryQuery(), [](const auto&, Nanos) {});
 }
 
 bool LedgerAccess::has_room(const Share& share, uint32_t group) const {

@@ -5,7 +5,7 @@
 #include "control/directory.h"
 #include "gateway/tenant/params.h"
 #include "gateway/tenant/work_shares.h"
-#include "ledger/protocol.h"
+#include "ledger/leader_watch.h"
 #include "raft/group_client.h"
 
 namespace cw::node::tenant {
@@ -39,7 +39,9 @@ class LedgerAccess {
         directory_(directory),
         synced_at_(std::move(synced_at)),
         work_(work),
-        groups_(runtime) {}
+        groups_(runtime) {
+    runtime_.after(0, [this] { keep_watching(); });
+  }
 
   Runtime& runtime() const { return runtime_; }
   const control::Directory& directory() const { return directory_; }
@@ -56,16 +58,36 @@ class LedgerAccess {
     query.set_wall(runtime_.wall());
   }
 
-  // `done` runs later. Fails with kLimit if the share's queue is full, and as allows() does.
+  // `done` runs later. Fails with kLimit if the share's queue is full, and as allows() does. If a leader
+  // is too new to know a chain's age, a request's read is repeated for a moment, and so is not called behind.
   template <typename Answer, typename Query>
-  void read(const Share& share, uint32_t group, Method method, const Query& query, Done<Answer> done) {
-    submit({share, group}, {method, with_revision(query), parsing<Answer>(share.tenant, std::move(done))});
+  void read(const Share& share, uint32_t group, Method method, const Query& query, Done<Answer> done,
+            int repeats = kMostRepeats) {
+    if constexpr (requires { query.watch(); }) {
+      if (!share.streams && repeats > 0) {
+        done = [=, this, again = query, done = std::move(done)](Result<Answer> answer,
+                                                                Nanos asked_at) mutable {
+          if (!answer || !was_too_early(group, *answer)) return done(std::move(answer), asked_at);
+          runtime_.after(kRepeatAfter, [=, this]() mutable {
+            if constexpr (requires { again.now(); }) stamp(again);
+            read<Answer>(share, group, method, again, done, repeats - 1);
+          });
+        };
+      }
+    }
+    submit({share, group},
+           {method, encode(group, query), parsing<Answer>(group, share.tenant, std::move(done))});
   }
 
   // For reads that the gateway makes on behalf of all tenants.
   template <typename Answer, typename Query>
   void read_now(uint32_t group, Method method, const Query& query, Done<Answer> done) {
-    send(group, {method, with_revision(query), parsing<Answer>(std::nullopt, std::move(done))});
+    send(group, {method, encode(group, query), parsing<Answer>(group, std::nullopt, std::move(done))});
+  }
+
+  // A poll's ages are worked out from its session, and must then pass through this. Other answers' have.
+  ledger::Age checked(uint32_t group, ledger::Age age, const pb::PollAnswer& answer, Nanos asked_at) const {
+    return watches_.at(group).checked(age, answer.watch(), asked_at);
   }
 
   // The moment up to which a chain's verdicts are complete, from the age in an answer.
@@ -86,6 +108,9 @@ class LedgerAccess {
   bool has_room(const Share& share, uint32_t group) const;
 
  private:
+  static constexpr int kMostRepeats = 8;
+  static constexpr Nanos kRepeatAfter = 100 * kMillisecond;
+
   using LaneId = std::pair<Share, uint32_t>;
   struct Read {
     Method method = 0;
@@ -98,25 +123,58 @@ class LedgerAccess {
   };
 
   template <typename Query>
-  std::string with_revision(Query query) const {
+  std::string encode(uint32_t group, Query query) {
     // An acknowledgement has that of its request instead.
     if constexpr (requires { query.revision(); }) query.set_revision(directory_.revision());
+    if constexpr (requires { query.watch(); }) *query.mutable_watch() = watches_[group].question();
     return query.SerializeAsString();
   }
 
+  // Replaces each age of an answer by what `change` makes of it.
   template <typename Answer>
-  Done<std::string> parsing(std::optional<std::string> tenant, Done<Answer> done) {
-    return [this, tenant = std::move(tenant), done = std::move(done)](const Result<std::string>& bytes,
-                                                                      Nanos asked_at) {
+  static void change_ages(Answer& answer, const auto& change) {
+    if constexpr (std::is_same_v<Answer, pb::SummaryList>) {
+      for (auto& summary : *answer.mutable_chains()) change_ages(summary, change);
+    } else if constexpr (std::is_same_v<Answer, pb::IncidentList>) {
+      for (ledger::Age& age : *answer.mutable_ages()) age = change(age);
+    } else if constexpr (!std::is_same_v<Answer, pb::PollAnswer>) {
+      answer.set_age(change(answer.age()));
+    }
+  }
+
+  bool was_too_early(uint32_t group, auto& answer) const {
+    bool lacks_age = false;
+    change_ages(answer, [&](ledger::Age age) {
+      lacks_age |= age == ledger::kUnknownAge;
+      return age;
+    });
+    return lacks_age && watches_.at(group).was_too_early(answer.watch());
+  }
+
+  void check_ages(uint32_t group, auto& answer, Nanos asked_at) {
+    ledger::LeaderWatch& watch = watches_[group];
+    if (watch.take(answer.watch(), asked_at, runtime_.now())) read_clock(group);
+    change_ages(answer, [&](ledger::Age age) { return watch.checked(age, answer.watch(), asked_at); });
+  }
+
+  template <typename Answer>
+  Done<std::string> parsing(uint32_t group, std::optional<std::string> tenant, Done<Answer> done) {
+    return [this, group, tenant = std::move(tenant), done = std::move(done)](const Result<std::string>& bytes,
+                                                                             Nanos asked_at) {
       Result<Answer> answer = bytes ? parse_message<Answer>(*bytes) : bytes.error();
       if constexpr (requires { answer->withdrawn(); }) {
         if (answer) learn(answer->withdrawn());
+      }
+      if constexpr (requires { answer->watch(); }) {
+        if (answer) check_ages(group, *answer, asked_at);
       }
       if (const Status allowed = tenant ? allows(*tenant) : Status(); !allowed) answer = allowed.error();
       done(std::move(answer), asked_at);
     };
   }
 
+  void keep_watching();
+  void read_clock(uint32_t group);
   void learn(const google::protobuf::Map<std::string, uint64_t>& withdrawn);
   void submit(const LaneId& id, Read read);
   void start_next(const LaneId& id);
@@ -130,6 +188,7 @@ class LedgerAccess {
   raft::GroupClient groups_;
   std::map<uint32_t, uint64_t> group_revisions_;  // As `groups_` knows them.
   std::map<LaneId, Lane> lanes_;
+  std::map<uint32_t, ledger::LeaderWatch> watches_;
   std::map<std::string, uint64_t> withdrawn_;  // As in ledger::Withdrawals.
   Nanos checked_at_ = kLongAgo;
 };
