@@ -61,6 +61,8 @@ void add_plan_flags(CLI::App& command, Fleet& fleet) {
                      "The first hosts, which run only ledgers, gateways and pooled verifiers");
   command.add_option("--zones", fleet.zones, "The hosts are in so many zones, by turns");
   command.add_option("--spread", fleet.workload.spread_chains, "Chains with each function on another host");
+  command.add_option("--spread-from", fleet.workload.spread_from, "Their least rate, in packets a second")
+      ->capture_default_str();
   add_duration(command, "--spread-max-delay", fleet.workload.spread_max_delay,
                "Their max_delay, if not the other chains'");
   add_duration(command, "--kill-verifier", fleet.faults.verifier_at,

@@ -7,8 +7,6 @@
 namespace cw::lab {
 namespace {
 
-constexpr double kLeastSpreadRate = 50;
-
 // The first server of every host, then the second of each, and so on.
 std::vector<size_t> across_hosts(const Plan& plan) {
   std::map<std::string_view, size_t> seen;
@@ -51,9 +49,9 @@ void place_homes(Plan& plan) {
   }
 }
 
-// Spreads the slowest chains that are still fast enough to be covered; slower ones if those run out.
+// Spreads the slowest chains that are fast enough; slower ones if those run out.
 void choose_spread_chains(Plan& plan) {
-  const auto fast = [](const ChainPlan& chain) { return chain.route.rate >= kLeastSpreadRate; };
+  const auto fast = [&](const ChainPlan& chain) { return chain.route.rate >= plan.workload.spread_from; };
   const size_t count = plan.workload.spread_chains;
   const size_t end = std::max<size_t>(count, std::ranges::count_if(plan.chains, fast));
   for (ChainPlan& chain : std::span(plan.chains).subspan(end - count, count)) chain.route.spread = true;
