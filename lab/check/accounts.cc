@@ -15,6 +15,10 @@ constexpr Nanos kLossesJoin = 20 * kMillisecond;
 constexpr Nanos kToldLate = 5 * kSecond;
 constexpr size_t kFindingsShown = 4;
 
+// A chain names so many missing and extra packets in that time (docs/reference/verdicts.md).
+constexpr ptrdiff_t kMostNamed = 8192;
+constexpr Nanos kFloodSpan = 36 * kSecond;
+
 std::string show(const std::string& chain, Verdict verdict) {
   verdict.findings.resize(std::min(verdict.findings.size(), kFindingsShown));
   return format_line(chain, verdict, false);
@@ -187,9 +191,19 @@ uint64_t Accounts::blame(const DeedMatch& match) {
 
 uint64_t Accounts::close(Nanos current) {
   const std::vector<Excuses::Excuse> all_budgets = budgets();
+  std::vector<Nanos> times;
+  for (const Deed& deed : deeds_) times.insert(times.end(), deed.let_go ? 2 : 1, deed.time);
+  std::ranges::sort(times);
+  const auto is_in_flood = [&](const Deed& deed) {
+    return std::ranges::upper_bound(times, deed.until) -
+               std::ranges::lower_bound(times, deed.time - kFloodSpan) >=
+           kMostNamed;
+  };
   for (Deed& deed : deeds_) {
     if (!deed.needed && written_off(deed.sent, deed.time)) deed.homeless = deed.unjudged = true;
-    deed.forgotten = deed.let_go && blind_.any(deed.time, deed.until);
+    // A count's record of lost evidence comes only when it ends, and its readers are behind until then.
+    deed.forgotten =
+        deed.let_go && (blind_.any(deed.time, deed.until) || deed.until > current || is_in_flood(deed));
     deed.duty = duty_of(deed, current, all_budgets);
   }
   const DeedMatch match = match_deeds(deeds_, claims_, blocks_, all_budgets);

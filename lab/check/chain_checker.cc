@@ -124,6 +124,7 @@ void ChainChecker::add(const Truth& truth) {
   for (const Injection& injection : truth.injections) note_injection(injection);
   tally_.violation("bytes_changed", chain_, truth.changed);
   tally_.violation("packet_invented", chain_, truth.invented);
+  if (truth.late_in_transit > 0) tally_.oddities["late_in_transit"] += truth.late_in_transit;
   totals_.departed += truth.packets.size();
   totals_.unseen += truth.unseen.size();
   totals_.turned_up += truth.turned_up;

@@ -60,7 +60,7 @@ struct Deed {
   bool needed : 1 = false;    // Its packet is in a vouched block, by that one's count.
   bool has_copies : 1 = false;
   bool let_go : 1 = false;     // The lab kept its packet past a limit, and then sent it on...
-  bool forgotten : 1 = false;  // ...and meanwhile a verdict said that evidence was gone.
+  bool forgotten : 1 = false;  // ...and meanwhile evidence was gone, or too many were missing to be named.
 
   // Whether a verdict that is not of its own block is of the right time to tell of it.
   bool near(const Verdict& verdict) const {

@@ -78,10 +78,11 @@ struct Truth {
   std::vector<Slip> slips;          // Of both. Each packet's are in order, and told no later than it is.
   std::vector<Injection> injections;
   uint64_t policy_sends = 0;
-  uint64_t changed = 0;    // Packets whose bytes differed, though the lab had not altered them.
-  uint64_t invented = 0;   // Packets that left the tagger without having been sent to it.
-  uint64_t turned_up = 0;  // Packets that left it after they were told as unseen.
-  Nanos through = 0;       // All that was sent or injected before this has now been told.
+  uint64_t changed = 0;          // Packets whose bytes differed, though the lab had not altered them.
+  uint64_t invented = 0;         // Packets that left the tagger without having been sent to it.
+  uint64_t turned_up = 0;        // Packets that left it after they were told as unseen.
+  uint64_t late_in_transit = 0;  // Those of the slips that were between two of the lab's stages.
+  Nanos through = 0;             // All that was sent or injected before this has now been told.
 };
 
 }  // namespace cw::lab

@@ -71,7 +71,7 @@ void add_plan_flags(CLI::App& command, Fleet& fleet) {
                "The same for the ledger node that leads group 1");
   add_duration(command, "--kill-controller", fleet.faults.controller_at, "And the one that leads group 0");
   add_duration(command, "--down-for", fleet.faults.down_for, "How long each of those stays down");
-  add_duration(command, "--reload", fleet.faults.reload_at, "When to reload every tenth host with servers");
+  add_duration(command, "--reload", fleet.faults.reload_at, "When to reload every tenth server");
   command
       .add_option("--port-changes", fleet.workload.port_changes,
                   "Guests that come or go each second, on each host that has chains")
@@ -125,6 +125,7 @@ Result<Plan> plan_of(Fleet& fleet) {
     if (fleet.big_servers > 0) fleet.shape.servers[fleet.shape.hosts[i]] = fleet.big_servers;
   }
   Shape shape = fleet.shape;
+  shape.runs_servers_apart = fleet.faults.reload_at > 0;
   if (shape.pooled_verifiers == 0) shape.spares = shape.ledgers;
   Result<Plan> plan = make_plan(shape, fleet.workload, fleet.data_dir);
   if (!plan || fleet.zones == 0) return plan;

@@ -28,9 +28,13 @@ void kill_for_a_time(Testbed& testbed, Nanos time, Nanos down_for, const IsVicti
 void reload(Testbed& testbed, Nanos time) {
   if (time < lab_now()) return;
   sleep_until(time);
-  const Status reloaded = testbed.reload();
-  fmt::print(stderr, "{}: {} after {}\n", testbed.host(), reloaded ? "reloaded" : reloaded.error().message,
-             format_duration(lab_now() - time));
+  const std::vector<ServerPlan>& servers = testbed.plan().servers;
+  for (size_t index = 0; index < servers.size(); index += 10) {
+    if (servers[index].host != testbed.host()) continue;
+    const Status reloaded = testbed.reload(servers[index].name);
+    fmt::print(stderr, "{}: {} after {}\n", servers[index].name,
+               reloaded ? "reloaded" : reloaded.error().message, format_duration(lab_now() - time));
+  }
 }
 
 }  // namespace
@@ -46,10 +50,7 @@ PlannedFaults::PlannedFaults(Testbed& testbed, const FaultPlan& plan, Nanos meas
     if (at > 0)
       threads_.emplace_back(kill_for_a_time, std::ref(testbed), measured_from + at, plan.down_for, is_victim);
   }
-  const Shape& shape = testbed.plan().shape;
-  const size_t place = shape.place_of(testbed.host());
-  if (plan.reload_at > 0 && place >= shape.control_hosts && (place - shape.control_hosts) % 10 == 0)
-    threads_.emplace_back(reload, std::ref(testbed), measured_from + plan.reload_at);
+  if (plan.reload_at > 0) threads_.emplace_back(reload, std::ref(testbed), measured_from + plan.reload_at);
 }
 
 }  // namespace cw::lab

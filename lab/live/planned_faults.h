@@ -11,7 +11,7 @@ struct FaultPlan {
   Nanos verifier_at = 0;    // The verifier of the busiest server.
   Nanos leader_at = 0;      // The ledger node that then leads the first group of verdicts.
   Nanos controller_at = 0;  // The one that leads group 0.
-  Nanos reload_at = 0;      // All nodes of every tenth host with servers.
+  Nanos reload_at = 0;      // Every tenth server. They must run apart.
   Nanos down_for = 20 * kSecond;
 };
 

@@ -119,20 +119,15 @@ node::Supervisor& Testbed::supervisor(const std::string& node) {
 }
 
 Status Testbed::install(const std::string& server, const fs::path& program) {
-  node::Supervisor& supervisor = *supervisors_.at(program_of(server));
-  Status done = link_program(program, program_of(server));
-  if (done) done = supervisor.reload();
-  return done ? supervisor.wait_ready(kStartLimit) : done;
+  const Status placed = link_program(program, program_of(server));
+  return placed ? reload(server) : placed;
 }
 
-Status Testbed::reload() {
-  const std::lock_guard lock(reloading_);
-  for (const auto& [program, supervisor] : supervisors_) {
-    Status done = supervisor->reload();
-    if (done) done = supervisor->wait_ready(kStartLimit);
-    if (!done) return done;
-  }
-  return {};
+Status Testbed::reload(const std::string& server) {
+  const std::scoped_lock lock(reloading_);
+  node::Supervisor& supervisor = *supervisors_.at(program_of(server));
+  const Status reloaded = supervisor.reload();
+  return reloaded ? supervisor.wait_ready(kStartLimit) : reloaded;
 }
 
 Costs Testbed::measure(MeasuredTime time, Experiment* experiment) {

@@ -35,8 +35,8 @@ class Testbed {
   // If the servers run apart: puts the program in the place of that server's, and reloads it.
   Status install(const std::string& server, const std::filesystem::path& program);
 
-  // Reloads all of this host's nodes. Only measure() may run meanwhile, and it then takes no samples.
-  Status reload();
+  // The same with the program that it has. measure() takes no samples meanwhile.
+  Status reload(const std::string& server);
 
   // What this host's nodes use between two of lab_now()'s times. Blocks until the second.
   Costs measure(MeasuredTime time, Experiment* experiment = nullptr);

@@ -16,6 +16,9 @@ class Recorder {
   // A packet that has not reached the next stage after this long never will, unless the lab still has it.
   static constexpr Nanos kPatience = 10 * kSecond;
 
+  // A hop may be over its limit if a packet takes this long between two stages.
+  static constexpr Nanos kLongTransit = 350 * kMillisecond;
+
   // Says at which stages the lab may have lost a packet that vanished. If at none, a tap did. It has no
   // answer while the lab may still have the packet.
   using Inquest = std::function<std::optional<Stages>(const Flight&)>;
@@ -54,6 +57,7 @@ class Recorder {
   };
 
   Flight* by_fingerprint(Stage stage, uint32_t print);
+  void note_transit(const Flight& flight, Stages where, Nanos arrived);
   Flight* follow(Stage stage, Bytes frame, Nanos time);
   void note_departure(Bytes frame, Flight* flight, Nanos time, Nanos read);
   void note_delivery(Bytes frame, Flight* flight, Nanos time);

@@ -165,6 +165,25 @@ TEST(Floods, G13_ForgeriesAfterSeventyThousandDropsAreTold) {
   }
 }
 
+// Each hop keeps most packets too long. They are then strays, and too many to be named.
+TEST(Floods, N7400_APacketThatIsLateAtSeveralHopsMayBeLateAtEach) {
+  Script s;
+  s.others(100, 25), s.others(50, 50), s.blocks(1, 0.01);
+  for (int hop = 0; hop < 7; ++hop) {
+    for (int spell = 0; spell < 5; ++spell) {
+      const double from = 1 + 0.37 * hop + 5 * spell;
+      s.during(hop, from, from + 3, hop == 1 ? Act{kReturn, 2 * sec} : Act{kHold, 4 * sec});
+    }
+  }
+  const Outcome outcome = s.play();
+  ASSERT_GT(outcome.shown(Kind::kInject), 1000);
+  const auto omits_the_drop = [](const Finding& finding) {
+    const Finding::Other drop{Kind::kDrop, finding.hop, finding.hop};
+    return finding.kind != Kind::kDrop && std::ranges::count(finding.others, drop) == 0;
+  };
+  EXPECT_EQ(std::ranges::count_if(outcome.got.shown(), omits_the_drop), 0);
+}
+
 TEST(Floods, OfATapHideNoMoreDropsThanItsCountsAllow) {
   Script s;
   s.others(5000, 8), s.during(6, 1, 3, {kDrop}, 0.1), s.plan.caps.halves = 500;

@@ -423,6 +423,19 @@ TEST_F(CheckerTest, N1441_GivesAHeldPacketOneSequelAndOnlyIfEvidenceWasLostMeanw
   EXPECT_EQ(check().violations, wrong);
 }
 
+TEST_F(CheckerTest, N7400_GivesAHeldPacketASequelInAFloodOrWhileItsReaderIsBehind) {
+  const Counts wrong{{"told_twice", 1}};
+  hold(151, link_stage(1), 15 * kSecond);
+  accuse(151, Kind::kDrop, "firewall>ids");
+  verdict_of(151).findings.back().sequels = 1;
+  EXPECT_EQ(check().violations, wrong);
+  EXPECT_THAT(check(kSecond, /*behind=*/true).violations, IsEmpty());
+  for (uint32_t more = 0; more < 4094; ++more) hold(200 + more % 1000, link_stage(3), 4 * kSecond);
+  EXPECT_EQ(check().violations, wrong);
+  hold(200, link_stage(3), 4 * kSecond);
+  EXPECT_THAT(check().violations, IsEmpty());
+}
+
 TEST_F(CheckerTest, N1682_WantsADeedOnAHeldPacketToldOnceTheReaderIsCurrent) {
   const Counts wrong{{"finding_missed", 1}};
   befall(151, Change::kModified, 1);

@@ -27,6 +27,7 @@ class Loop final : public Station::Outlet {
   std::pair<Nanos, Nanos> stall;   // The station does not run between these times.
   bool stalls_in_sending = false;  // It has read its clock by then, and has yet to send.
   Nanos tick = kFineTick;          // Of every stage but the last link.
+  Nanos transit = 0;               // How long what is sent to the sink in the second second is on its way.
 
   Nanos now = 0;
   Stages away;  // Another station plays these stages.
@@ -57,7 +58,8 @@ class Loop final : public Station::Outlet {
       for (auto& [stage, datagram] : std::exchange(queue_, {})) {
         const bool arrives = tap(stage, datagram);
         arrivals[stage] += arrives;
-        if (arrives) player(stage).receive(stage, datagram, now);
+        if (arrives)
+          player(stage).receive(stage, datagram, now + (stage == kSink && now / kSecond == 1 ? transit : 0));
         if (!arrives && overflows) player(stage).note_overflow(stage, now, now);
       }
     }
@@ -248,6 +250,24 @@ TEST(Station, OwnsUpToPacketsThatItHeldThroughAStall) {
   EXPECT_GT(truth.slips.size(), 0);
   EXPECT_LT(truth.slips.size(), 100);
   for (const Slip& slip : truth.slips) EXPECT_EQ(slip.time, loop.stall.second);
+}
+
+TEST(Station, N7401_OwnsUpToPacketsThatWereLongBetweenItsStages) {
+  for (const Nanos transit : {300 * kMillisecond, 400 * kMillisecond}) {
+    Loop loop;
+    loop.tick = 10 * kMillisecond;
+    loop.transit = transit;
+    size_t late = 0;
+    loop.tap = [&](Stage to, auto&) {
+      late += to == kSink && transit > Recorder::kLongTransit && loop.now / kSecond == 1;
+      return true;
+    };
+    const Truth truth = loop.run({.loss = 0}, {});
+    EXPECT_EQ(late > 0, transit == 400 * kMillisecond);
+    EXPECT_EQ(truth.late_in_transit, late);
+    EXPECT_EQ(truth.slips.size(), late);
+    for (const Slip& slip : truth.slips) EXPECT_EQ(slip.where, stages_between(kSink - 1, kSink));
+  }
 }
 
 // The firewall's witness has counted such a packet as blocked.
