@@ -2,6 +2,7 @@
 // new key within a few seconds. CW_SEEDS=N runs that many seeds, and CW_FIRST_SEED says from which.
 #include "tests/decide/random.h"
 #include "tests/verify/verdicts/expect.h"
+#include "tests/verify/verdicts/played_chain.h"
 
 namespace cw::lab::busy_troubles_test {
 namespace {
@@ -43,6 +44,32 @@ Audit play(uint64_t seed) {
   }
   rig.run_traffic(end + kSecond);
   return rig.finish();
+}
+
+// A chain's steps on a side thread follow one another, so one may begin just after any answer of a tap's.
+class StallOfAHeavyChain : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(, StallOfAHeavyChain, testing::Range(0, 12));
+
+TEST_P(StallOfAHeavyChain, N7100_KnowsOfAStallBeforeItJudgesThePacketsThatWaited) {
+  PlayedChain chain(GetParam() + 1);
+  uint32_t sent = 0;
+  const auto send = [&](Nanos time, Nanos apart) {
+    chain.send([&](uint32_t) { return PlayedChain::packet(sent++); }, apart, time);
+  };
+  chain.verifier->set_disk_time((20 + 7 * GetParam()) * kMillisecond);  // A side thread's step takes so long.
+  sim::Process& witness = chain.tap(1 + GetParam() % 2);
+  for (int nth = 0; nth < 6; ++nth) {
+    send(50 * kMillisecond, kMicrosecond);
+    send((300 + 13 * nth) * kMillisecond, kMillisecond);
+    witness.pause();
+    send(3600 * kMillisecond, kMillisecond);
+    witness.resume();
+    send(kSecond, kMillisecond);
+  }
+  EXPECT_THAT(chain.findings(), testing::IsEmpty());
+  uint64_t blocked = 0;
+  for (const Verdict& verdict : chain.saved().verdicts) blocked += verdict.policy_drops + verdict.silenced;
+  EXPECT_EQ(blocked, 0);
 }
 
 TEST(BusyTroubles, GiveNoWrongVerdict) {
