@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <random>
 
 #include "decide/forgotten.h"
@@ -49,9 +47,7 @@ TEST_F(BusyFirewall, N6500_IsToldOfItsForgeriesOnceItsStartIsLongPast) {
   EXPECT_EQ(forgeries_told_of_ten(200), 10);
 }
 
-TEST_F(BusyFirewall, Open_N6501_AtAnyRate) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(forgeries_told_of_ten(600), 10), "");
-}
+TEST_F(BusyFirewall, N6501_EvenAtFiveMillionPacketsASecond) { EXPECT_EQ(forgeries_told_of_ten(600), 10); }
 
 }  // namespace
 }  // namespace cw::decide::filters_test
