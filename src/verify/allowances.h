@@ -15,7 +15,7 @@ namespace cw::verify {
 // leaves fewer of them over.
 class Allowances {
  public:
-  enum Sort : uint8_t { kUntold, kUnseen, kCongestion };  // Unseen: so many passed a tap unlogged.
+  enum Sort : uint8_t { kUntold, kUnseen, kCongestion };  // Unseen: a tap missed or lost so many.
 
   static constexpr uint64_t kAny = UINT64_MAX;
 

@@ -187,9 +187,9 @@ constexpr Nanos kUnlistedDropsBefore = decide::kTick - decide::kOvertakenLimit;
 
 void write_told_drops(Writer& out, const ToldDrops& told) {
   out.zigzag(tap::ceil_to(told.since, kMillisecond) / kMillisecond);
-  for (const ToldDrops::Counts* counts : {&told.packets, &told.ahead}) {
-    out.varint(counts->size());
-    for (const auto& [key, count] : *counts) {
+  for (const auto list : ToldDrops::kLists) {
+    out.varint((told.*list).size());
+    for (const auto& [key, count] : told.*list) {
       out.zigzag(tap::ceil_to(key.first, kMillisecond) / kMillisecond);
       out.fixed(key.second, 1);
       out.varint(std::min<int64_t>(count, UINT32_MAX));
@@ -200,10 +200,10 @@ void write_told_drops(Writer& out, const ToldDrops& told) {
 ToldDrops read_told_drops(Reader& in) {
   const auto time = [&] { return read_time(in, kFarthestFromNow / kMillisecond) * kMillisecond; };
   ToldDrops told{time()};
-  for (ToldDrops::Counts* counts : {&told.packets, &told.ahead}) {
+  for (const auto list : ToldDrops::kLists) {
     for (size_t left = in.count(); left > 0; --left) {
       const std::pair<Nanos, size_t> key{time(), in.fixed(1)};
-      (*counts)[key] = static_cast<uint32_t>(in.varint());
+      (told.*list)[key] = static_cast<uint32_t>(in.varint());
     }
   }
   return told;

@@ -327,7 +327,7 @@ void CoarseVerifier::add(size_t index, const tap::Lapse& lapse, Nanos offset, Na
     case kCongested:
       return excuse_drops(kAfter, Allowances::kCongestion);
     case kSendFailed:
-      return excuse_drops(kAfter, Allowances::kUntold);
+      return excuse_drops(kAfter, Allowances::kUnseen);
     case kStall:
       source.stall = time.lo > source.stall.hi
                          ? time
@@ -399,6 +399,17 @@ void CoarseVerifier::follow_saved() {
     const size_t hop = key.second & ~ToldDrops::kInjected;
     if (hop < hops_.size())
       (hop == key.second ? hops_[hop].drops : hops_[hop].told_injections).add(kLongAgo, key.first, packets);
+  }
+  for (const auto& [key, packets] : std::exchange(told_drops_.alone, {})) {
+    const auto [by, marked_hop] = key;
+    const size_t hop = marked_hop & ~(ToldDrops::kInjected | ToldDrops::kByCount);
+    const Nanos from = by - ToldDrops::kAloneGrain;
+    if (hop >= hops_.size()) continue;
+    if ((marked_hop & ToldDrops::kInjected) != 0) {
+      hops_[hop].second_halves.add(from - ToldDrops::kInjectionsReach - hold_, by, packets);
+    } else {
+      missing_.add_dropped(hop, {from, by}, packets);
+    }
   }
   for (const Source& source : sources_) {
     const Time before{source.listed, source.since};
@@ -552,6 +563,9 @@ std::optional<CoarseVerifier::Report> CoarseVerifier::take_report() {
   told_ahead_.forget_ahead_before(moment - kSeamWidth);
   ToldDrops told = told_drops_;
   for (const auto& [key, packets] : told_ahead_.ahead) told.ahead[key] += packets;
+  missing_.for_each_unpaired([&](size_t hop, Nanos entered_by, int64_t packets) {
+    told.add_alone(hop | ToldDrops::kByCount, entered_by, packets);
+  });
   report.told_drops = told.saved_at(moment);
   for (Source& source : sources_) {
     std::deque<Position>& positions = source.positions;

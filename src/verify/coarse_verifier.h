@@ -152,7 +152,7 @@ class CoarseVerifier {
     Allowances injections;   // For the packets that entered unlogged, so these make a shadow.
     Allowances old_packets;  // Likewise for those from before its logs, unless a witness rules that out.
     Allowances told_injections;
-    Allowances second_halves;  // The drops that may be sequels of what the saved core will tell.
+    Allowances second_halves;  // The drops that may be sequels of what a core has told, or will tell.
   };
 
   struct Found {

@@ -205,12 +205,14 @@ void CoarseVerifier::weigh(size_t index) {
     const auto take = [&](Allowances& allowances) {
       const auto [untold, unseen, congested] = allowances.take(deeds.time.lo, deeds.time.hi, deeds.packets);
       deeds.packets -= untold + unseen;
-      if (unseen > 0) {
-        // These may be halves of changed packets. Those that the tap missed are then told in their place.
-        missing_.add_dropped(index, deeds.time, unseen);
+      // These may be halves of changed packets. Those that the allowance was for are then told in their
+      // place.
+      if (unseen > 0) missing_.add_dropped(index, deeds.time, unseen);
+      if (deeds.kind == Kind::kDrop) {
         const int64_t halves =
-            hop.second_halves.take(deeds.time.lo, deeds.time.hi, unseen)[Allowances::kUntold];
-        hop.second_halves.add(deeds.time.lo, deeds.time.hi + hold_, halves);
+            hop.second_halves.take(deeds.time.lo, deeds.time.hi, untold + unseen)[Allowances::kUntold];
+        hop.second_halves.add(deeds.time.lo, deeds.time.hi + (untold > 0 ? ToldDrops::kReach : hold_),
+                              halves);
       }
       return congested;
     };

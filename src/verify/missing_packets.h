@@ -49,6 +49,15 @@ class MissingPackets {
     return packets - unpaired;
   }
 
+  // Visits the hop, the time by which they entered and the number of the dropped ones that are still free.
+  void for_each_unpaired(const auto& visit) const {
+    for (size_t hop = 0; hop < hops_.size(); ++hop) {
+      for (const auto& [since, each] : hops_[hop]) {
+        if (each.dropped > each.paired) visit(hop, each.by, each.dropped - each.paired);
+      }
+    }
+  }
+
   // No extra packet that is still to be paired left before this.
   void forget_before(Nanos time) {
     for (auto& hop : hops_)

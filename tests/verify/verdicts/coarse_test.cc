@@ -1,6 +1,4 @@
 // A chain whose verifier cannot keep up is counted, and then judged in full again.
-#include <gtest/gtest-spi.h>
-
 #include "base/verdict_text.h"
 #include "lab/rig/network_rig.h"
 #include "tests/verify/verdicts/expect.h"
@@ -601,6 +599,48 @@ TEST_P(MixedDeeds, N6650_AChangeIsToldOnceAfterAFalsePairing) {
   EXPECT_EQ(told()["tagger>firewall"], 1);
 }
 
+// The core takes the changed packet for the one that the witness missed, and tells its altered form alone.
+TEST_P(MixedDeeds, N6650_AChangeBesideALapseIsToldOnceAtASeam) {
+  send(6 * kSecond);
+  modify();
+  send((100 + 100 * (GetParam() % 6)) * kMillisecond);
+  miss_at_witness();
+  send((300 + 60 * GetParam()) * kMillisecond);
+  give_up(*chain_.verifier);
+  EXPECT_EQ(told()["tagger>firewall"], 1);
+}
+
+// Each later copy takes the changed one's place, so it is missed only when they end.
+TEST_P(MixedDeeds, N6650_AChangedCopyIsToldOnceAtASeam) {
+  send(6 * kSecond);
+  chain_.every(10 * kMillisecond, 6 * kSecond, [this] { chain_.send(PlayedChain::packet(0, 20001)); });
+  send(500 * kMillisecond);
+  chain_.play = [this, done = false](size_t hop, Datagram datagram) mutable {
+    if (hop != 0 || PlayedChain::serial(datagram) != 0 || std::exchange(done, true)) return false;
+    alter_frame(datagram);
+    chain_.deliver(hop, datagram);
+    return true;
+  };
+  send((1500 + 150 * GetParam()) * kMillisecond);
+  give_up(*chain_.verifier);
+  EXPECT_EQ(told()["tagger>firewall"], 1);
+}
+
+// A core or a count tells the drop, and a later count sees the packet come out.
+TEST_P(MixedDeeds, N6650_ALatePacketIsToldOnceAtASeam) {
+  send(6 * kSecond);
+  chain_.play = [this, held = sent_](size_t hop, const Datagram& datagram) {
+    if (hop != 2 || PlayedChain::serial(datagram) != held) return false;
+    chain_.deliver(hop, datagram, 8 * kSecond);
+    return true;
+  };
+  send((300 * GetParam() + 10) * kMillisecond);
+  give_up(*chain_.verifier);
+  send(5 * kSecond);
+  give_up(*chain_.verifier);
+  EXPECT_EQ(told()["firewall>ids"], 1);
+}
+
 TEST_P(MixedDeeds, N6650_NoneIsCountedTwiceAtSeams) {
   play_through_seams();
   const PlayedChain::Counts all = told();
@@ -611,10 +651,37 @@ TEST_P(MixedDeeds, N6650_NoneIsCountedTwiceAtSeams) {
 class RareMixedDeeds : public MixedDeeds {};
 INSTANTIATE_TEST_SUITE_P(, RareMixedDeeds, testing::Values(175, 216));
 
-TEST_P(RareMixedDeeds, Open_N6650_NoneIsCountedTwiceAtSeams) {
+TEST_P(RareMixedDeeds, N6650_NoneIsCountedTwiceAtSeams) {
   play_through_seams();
-  const uint64_t packets = told()["tagger>firewall"];
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(packets, done_["tagger>firewall"]), "");
+  for (const auto& [where, packets] : told()) EXPECT_LE(packets, done_[where]) << where;
+}
+
+// Nobody knows what the firewall held when its chain began. Each forgery is told, or doubted in plain sight.
+TEST(NewFirewall, N6501_NoUntoldForgeryIsInABlockThatIsVouchedFor) {
+  PlayedChain chain(1, {}, [](pb::Chain& settings) {
+    settings.mutable_functions(0)->mutable_witness()->add_points("in:tx");
+    settings.mutable_functions(0)->mutable_witness()->add_points("out:rx");
+  });
+  uint32_t sent = 0;
+  std::vector<Nanos> forged;
+  while (forged.size() < 20) {
+    chain.send([&](uint32_t) { return PlayedChain::packet(sent++); }, 2 * kMillisecond, kSecond);
+    forged.push_back(chain.tap(0).wall());
+    chain.deliver(PlayedChain::kFirewall, PlayedChain::packet(1'000'000 + sent));
+    chain.send([&](uint32_t) { return PlayedChain::packet(sent++); }, 2 * kMillisecond, kSecond);
+  }
+  const uint64_t told = chain.findings()["inject firewall"];
+  uint64_t doubted = 0;
+  for (const Verdict& verdict : chain.saved().verdicts) {
+    if (verdict.flow == kStrayFlow && verdict.reason == Reason::kLateOrInjected) doubted += verdict.packets;
+  }
+  EXPECT_GT(told, 0);
+  EXPECT_GT(doubted, 0);
+  EXPECT_EQ(told + doubted, forged.size());
+  for (const Nanos time : std::span(forged).first(std::min(doubted, forged.size()))) {
+    const Verdict block = chain.block_of(20000, time);
+    EXPECT_TRUE(block.outcome != Outcome::kClean && !block.intact) << format_line("", block, false);
+  }
 }
 
 // A witness misses two packets a second.
