@@ -38,7 +38,7 @@ Each live figure is one run of seed 1, on a machine that others were loading, an
 
 With all of it, seeds 2 and 3 gave 99.06% and 99.76% on 8 cores, and told all of 437 and 471 deeds. Readers were behind for 1.0 and 0.7 s at most, and no verdict was wrong. So the margin is thin at one step a second.
 
-We did not hand on the MAC that is being sent. That needs the sender's whole state, and across a new key a verifier that reads one MAC from two logs. A share is one number, and the verifier already takes it from any later round. So a carrier's own round is still lost if its MAC is under way.
+We did not hand on the MAC that is being sent. That needs the sender's whole state, and across a new key a verifier that reads one MAC from two logs. A share is one number, and the verifier already takes it from any later round. So a carrier's own round is still lost if its MAC is under way. A reload now [waits for that to end](bugs/N7150-rollout-sometimes-under-99.md).
 
 Injections inside a function that may drop were untold in the first runs, with and without a rollout (16 of 203 and 12 of 135). That is the 33 s in which a new witness only doubts them, so the bench now waits that out. Reloads do not begin it again.
 

@@ -1,4 +1,4 @@
-# N7150: about one simulated rollout in 25 covers under 99%
+# N7150: about one simulated rollout in 50 covers under 99%
 
 Status: open
 Class: CAUTIOUS
@@ -10,6 +10,14 @@ All messages draw their delays from one source, so any change of messages plays 
 
 **Cause.** In the failing seed, a tagger was reloaded while a round's MAC was under way, and that round read `too_few_carriers`. [That MAC is not handed on](../rolling-upgrades.md). Another seed lost rounds to `timing_noise` at the finish, which is not traced.
 
-**Fix.** None yet. A tagger could begin no new MAC once it is told to stop, and finish the one under way first.
+**Partly fixed.** When the next process asks for a tagger's points, the old one first waits for a moment with no MAC under way, for at most 0.5 s. No pull is answered meanwhile.
+
+| Seeds 1 to 100 | Mean coverage | Under 99% |
+|---|---|---|
+| Before | 99.57% | 6, down to 96.6% |
+| With the wait | 99.72% | 2: seeds 38 and 62, with 98.2 and 97.4% |
+
+Those two are not traced. The simulator's reload takes no time, so it does not show what the wait adds to a real one's gap.
+To begin no new MAC from the stop on would need no wait. We did not build that, since the rounds of the gap would then all wait for the next process's first MAC, and be late.
 
 **Test.** That one shows it by chance. A pinned seed would not stay failing.

@@ -237,9 +237,13 @@ std::set<ChainId> Cluster::chain_ids() const {
   return ids;
 }
 
-void Cluster::reload(Node& node) {
+void Cluster::reload(Node& node, Nanos waited) {
   if (options_.kills_only_leaders && control::is_tap(node.spec.role())) {
     tap::Tap& leaving = node.process->program<lab::SimTap>()->tap();
+    if (waited < tap::Tap::kLongestWaitForMacs && leaving.is_amid_mac(node.process->now())) {
+      constexpr Nanos kLookEvery = 20 * kMillisecond;
+      return world().after(kLookEvery, [this, &node, waited] { reload(node, waited + kLookEvery); });
+    }
     leaving.watched_through(node.process->now(), node.process->now());
     node.handed_over = leaving.save_logs(chain_ids(), node.process->now());
   }

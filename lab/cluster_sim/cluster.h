@@ -51,8 +51,9 @@ class Cluster {
   // Sends an operator's command, which may or may not take effect. `done` may be empty.
   void submit(const pb::ControlCommand& command, std::function<void(bool)> done = {});
 
-  // Gives a running node a new process, in no time. With `kills_only_leaders` a tap hands over its logs.
-  void reload(Node& node);
+  // Gives a running node a new process, in no time. With `kills_only_leaders` a tap hands over its logs,
+  // and so first waits for its MACs.
+  void reload(Node& node, Nanos waited = 0);
 
   // Null while the node is down.
   static raft::Host* host_of(const Node& ledger);

@@ -91,6 +91,11 @@ class Tagger {
   void set_wall_offset(Nanos offset) { shared_.wall_offset = offset; }
   Nanos wall_offset() const { return shared_.wall_offset; }
 
+  bool is_amid_mac(Nanos now) const {
+    return std::ranges::any_of(chains_,
+                               [now](const auto& each) { return each.second.chain->is_amid_mac(now); });
+  }
+
   const TaggerStats& stats() const { return shared_.stats; }
   size_t held() const { return held_; }
 

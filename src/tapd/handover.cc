@@ -25,11 +25,22 @@ bool drain_until_readable(TapPump& pump, const io::LocalSocket& socket, Nanos de
   return false;
 }
 
+void await_macs(TapPump& pump) {
+  const Nanos deadline = io::monotonic_now() + tap::Tap::kLongestWaitForMacs;
+  for (;;) {
+    const bool is_drained = pump.drain_ring();
+    const Nanos now = io::monotonic_now();
+    if (now >= deadline || !pump.is_amid_mac(now)) return;
+    if (is_drained) io::wait_readable(pump.fds(), now + kDrainEvery);
+  }
+}
+
 bool hand_over(io::LocalSocket listener, TapPump& pump, Edition edition) {
   const Nanos deadline = io::monotonic_now() + kLongestWait;
   if (!drain_until_readable(pump, listener, deadline)) return false;
   const std::optional<io::LocalSocket> successor = io::LocalSocket(std::move(listener)).accept();
   if (!successor || !drain_until_readable(pump, *successor, deadline) || !successor->receive()) return false;
+  await_macs(pump);
   for (const Attachment& attachment : pump.give_up()) {
     std::string bytes;
     Writer out(bytes);
