@@ -121,10 +121,17 @@ Status bring_up(int device) {
       .send("bring the tagger's devices up");
 }
 
-// A token bucket that charges by a size table, over a queue that drops its head when it is full.
-Status add_bucket(int device, uint32_t limit) {
+Status add_no_qdisc(int device) {
+  return Netlink(RTM_NEWQDISC, kNew, tcmsg{.tcm_ifindex = device, .tcm_parent = TC_H_ROOT})
+      .add(TCA_KIND, "noqueue")
+      .send("give the tagger's ifb device no qdisc");
+}
+
+constexpr uint32_t kBucket = TC_H_MAKE(1 << 16, 0);
+
+// A token bucket that charges by a size table, for so many sizes of plug.
+Status add_bucket(int device, uint32_t bucket_time, uint32_t sizes, uint32_t (*time_of)(uint32_t size)) {
   constexpr uint32_t kByteTime = 8;
-  constexpr uint32_t kBucket = TC_H_MAKE(1 << 16, 0);
 
   // A cell of the table is 4 bytes, from 2 less than a multiple of that. Longer frames than it covers start
   // over. Its values count 8 bytes each, and Linux charges one byte for 0.
@@ -134,29 +141,69 @@ Status add_bucket(int device, uint32_t limit) {
                           .overhead = 2,
                           .linklayer = TC_LINKLAYER_ETHERNET,
                           .tsize = static_cast<uint32_t>(table.size())};
-  for (uint32_t size = 0; size < kPlugSizes; ++size)
+  for (uint32_t size = 0; size < sizes; ++size)
     table[(longest_plug(size) + shape.overhead) >> shape.cell_log] =
-        plug_time(size) / kByteTime >> shape.size_log;
+        time_of(size) / kByteTime >> shape.size_log;
 
   const tc_tbf_qopt bucket{.rate = {.linklayer = TC_LINKLAYER_ETHERNET, .rate = kSecond / kByteTime}};
-  Status added = Netlink(RTM_NEWQDISC, kNew,
-                         tcmsg{.tcm_ifindex = device, .tcm_handle = kBucket, .tcm_parent = TC_H_ROOT})
-                     .add(TCA_KIND, "tbf")
-                     .open(TCA_OPTIONS)
-                     .add_value(TCA_TBF_PARMS, bucket)
-                     .add_value(TCA_TBF_BURST, kBucketTime / kByteTime)
-                     .close()
-                     .open(TCA_STAB)
-                     .add_value(TCA_STAB_BASE, shape)
-                     .add(TCA_STAB_DATA, table.data(), table.size() * sizeof table[0])
-                     .close()
-                     .send("give the tagger's queue a tbf qdisc");
-  if (!added) return added;
+  return Netlink(RTM_NEWQDISC, kNew,
+                 tcmsg{.tcm_ifindex = device, .tcm_handle = kBucket, .tcm_parent = TC_H_ROOT})
+      .add(TCA_KIND, "tbf")
+      .open(TCA_OPTIONS)
+      .add_value(TCA_TBF_PARMS, bucket)
+      .add_value(TCA_TBF_BURST, bucket_time / kByteTime)
+      .close()
+      .open(TCA_STAB)
+      .add_value(TCA_STAB_BASE, shape)
+      .add(TCA_STAB_DATA, table.data(), table.size() * sizeof table[0])
+      .close()
+      .send("give the tagger's queue a tbf qdisc");
+}
+
+// The bucket's queue drops its head when it is full.
+Status add_spell_qdiscs(int device, uint32_t limit) {
+  if (const Status added = add_bucket(device, kBucketTime, kPlugSizes, plug_time); !added) return added;
   return Netlink(RTM_NEWQDISC, NLM_F_CREATE | NLM_F_REPLACE,
                  tcmsg{.tcm_ifindex = device, .tcm_parent = TC_H_MAKE(kBucket, 1)})
       .add(TCA_KIND, "pfifo_head_drop")
       .add_value(TCA_OPTIONS, tc_fifo_qopt{limit})
       .send("give the tagger's queue a pfifo_head_drop qdisc");
+}
+
+// The bucket holds one barrier's tokens. Its queue is an htb that shapes nothing, since that sends a frame
+// with its own handle as priority first.
+Status add_parking_qdiscs(int device) {
+  constexpr uint32_t kOthers = TC_H_MAKE(kHeadOfParking, 1);
+  constexpr uint32_t kNeverFull = 8 * kMostParked;  // A frame may bring several barriers.
+  Status added =
+      add_bucket(device, barrier_time(kBarrierSizes - 1) + kPlugTime / 2, kBarrierSizes, barrier_time);
+  if (!added) return added;
+  added =
+      Netlink(RTM_NEWQDISC, NLM_F_CREATE | NLM_F_REPLACE,
+              tcmsg{.tcm_ifindex = device, .tcm_handle = kHeadOfParking, .tcm_parent = TC_H_MAKE(kBucket, 1)})
+          .add(TCA_KIND, "htb")
+          .open(TCA_OPTIONS)
+          .add_value(TCA_HTB_INIT, tc_htb_glob{.version = TC_HTB_PROTOVER, .defcls = TC_H_MIN(kOthers)})
+          .close()
+          .send("give the tagger's queue an htb qdisc");
+  if (!added) return added;
+  const tc_ratespec any{.linklayer = TC_LINKLAYER_ETHERNET, .rate = UINT32_MAX};
+  added =
+      Netlink(RTM_NEWTCLASS, kNew,
+              tcmsg{.tcm_ifindex = device, .tcm_handle = kOthers, .tcm_parent = kHeadOfParking})
+          .add(TCA_KIND, "htb")
+          .open(TCA_OPTIONS)
+          .add_value(
+              TCA_HTB_PARMS,
+              tc_htb_opt{.rate = any, .ceil = any, .buffer = 1 << 24, .cbuffer = 1 << 24, .quantum = 1 << 16})
+          .close()
+          .send("give the tagger's queue an htb class");
+  if (!added) return added;
+  return Netlink(RTM_NEWQDISC, NLM_F_CREATE | NLM_F_REPLACE,
+                 tcmsg{.tcm_ifindex = device, .tcm_parent = kOthers})
+      .add(TCA_KIND, "pfifo")
+      .add_value(TCA_OPTIONS, tc_fifo_qopt{kNeverFull})
+      .send("give the tagger's queue a pfifo qdisc");
 }
 
 bool is_up(int device) {
@@ -248,11 +295,7 @@ Status HoldQueues::make_prod_loop() {
   const TcFilter filter{*entry, Direction::kTx, 1, kSortingPriority};
   filter.add_clsact();  // The filter fails without it.
   Status status = filter.attach_redirecting(program_.function("is_for_queue"), *ifb);
-  if (status) {
-    status = Netlink(RTM_NEWQDISC, kNew, tcmsg{.tcm_ifindex = *ifb, .tcm_parent = TC_H_ROOT})
-                 .add(TCA_KIND, "noqueue")
-                 .send("give the tagger's ifb device no qdisc");
-  }
+  if (status) status = add_no_qdisc(*ifb);
   if (status) status = bring_up(*ifb);
   return status ? serve(*entry, kProdDevice) : status;
 }
@@ -279,15 +322,45 @@ Status HoldQueues::add(Direction direction) {
                                 : make_device("cwhold", group_, "ifb", describe_ifb);
   if (!made) return made.error();
   const int device = *made;
-  Status status = add_bucket(device, queue_limit(queue_number(sent, index)));
+  Status status = add_spell_qdiscs(device, queue_limit(queue_number(sent, index)));
   if (status && takes_fences) status = attach(device, Direction::kRx, "on_fence");
-  if (status) status = serve(device, static_cast<OwnDevice>(kFirstQueue + queue_number(sent, index)));
+  if (status) status = serve(device, device_of(queue_number(sent, index)));
   if (status && !sent) {
     status =
         filter_for_queue(hub_, index).attach_redirecting(program_.function("is_for_queue"), device, index);
   }
   if (status) queues_[static_cast<size_t>(direction)].push_back(device);
   return status;
+}
+
+// A program must see each entry leave while the queue runs, so this is a macvlan device in both directions.
+// At rx it is on an ifb device, its outlet.
+Status HoldQueues::add_parking(Direction direction) {
+  const bool sent = direction == Direction::kTx;
+  assert(count_parking(direction) < kMaxParking);
+  const uint32_t number = parking_number(sent, count_parking(direction));
+  const Result<int> lower = sent ? hub_ : add_outlet(number);
+  if (!lower) return lower.error();
+  const Result<int> device = make_device("cwhpark", group_, "macvlan",
+                                         [&](Netlink& request) { request.add_value(IFLA_LINK, *lower); });
+  if (!device) return device.error();
+  Status status = add_parking_qdiscs(*device);
+  if (status) status = serve(*device, device_of(number));
+  if (status) parking_[static_cast<size_t>(direction)].push_back(*device);
+  return status;
+}
+
+Result<int> HoldQueues::add_outlet(uint32_t queue) {
+  const Result<int> device = make_device("cwhout", group_, "ifb", describe_ifb);
+  if (!device) return device;
+  outlets_.push_back(*device);
+  Status status = add_no_qdisc(*device);
+  if (status) status = attach(*device, Direction::kTx, "at_outlet");
+  if (status) status = serve(*device, outlet_of(queue));
+  if (status)
+    status =
+        filter_for_queue(hub_, queue).attach_redirecting(program_.function("is_for_queue"), *device, queue);
+  return status ? device : status.error();
 }
 
 Status HoldQueues::serve(int device, OwnDevice as) const {
@@ -341,11 +414,18 @@ void HoldQueues::attach_last(int interface) {
 bool HoldQueues::are_in(const LinkNews& news) const {
   const auto has = [&](int device) { return news.concerns(device); };
   return has(hub_) || has(dead_end_) || std::ranges::any_of(queues_ | std::views::join, has) ||
+         std::ranges::any_of(parking_ | std::views::join, has) || std::ranges::any_of(outlets_, has) ||
          std::ranges::any_of(prod_loop_, has);
 }
 
 bool HoldQueues::work() const {
-  return is_up(hub_) && std::ranges::all_of(queues_[0], is_up) && std::ranges::all_of(queues_[1], is_up) &&
+  for (uint32_t index = 0; index < outlets_.size(); ++index) {
+    if (TcFilter{outlets_[index], Direction::kTx, 1, kSortingPriority}.program() == 0 ||
+        filter_for_queue(hub_, parking_number(false, index)).program() == 0)
+      return false;
+  }
+  return std::ranges::all_of(parking_ | std::views::join, is_up) && is_up(hub_) &&
+         std::ranges::all_of(queues_[0], is_up) && std::ranges::all_of(queues_[1], is_up) &&
          std::ranges::all_of(prod_loop_, is_up) &&
          (prod_loop_.empty() ||
           TcFilter{prod_loop_.front(), Direction::kTx, 1, kSortingPriority}.program() != 0) &&

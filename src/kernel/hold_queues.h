@@ -24,8 +24,13 @@ class HoldQueues {
                                                   bool prods);
   ~HoldQueues();  // What they still hold is lost.
 
-  Status add(Point::Direction direction);  // There may be kMaxQueues for each.
+  // There may be kMaxQueues for spells in each direction, and kMaxParking to park frames in.
+  Status add(Point::Direction direction);
+  Status add_parking(Point::Direction direction);
   size_t count(Point::Direction direction) const { return queues_[static_cast<size_t>(direction)].size(); }
+  size_t count_parking(Point::Direction direction) const {
+    return parking_[static_cast<size_t>(direction)].size();
+  }
 
   // Makes the tagger's second program the last of the interface's rx hook, unless another has that place. It
   // is a filter if the interface has clsact, and otherwise in tcx.
@@ -44,6 +49,7 @@ class HoldQueues {
 
   Status make_hub();
   Status make_prod_loop();
+  Result<int> add_outlet(uint32_t queue);
   Status attach(int device, Point::Direction direction, const char* function) const;
   Status serve(int device, OwnDevice as) const;
   Result<bool> needs_mirred() const;
@@ -54,6 +60,8 @@ class HoldQueues {
   int hub_ = 0;
   int dead_end_ = 0;  // The hub's port.
   std::array<std::vector<int>, 2> queues_;
+  std::array<std::vector<int>, 2> parking_;
+  std::vector<int> outlets_;    // Of the rx parking queues.
   std::vector<int> prod_loop_;  // Its first device has the filter.
   bool needs_mirred_ = false;
   std::set<int> attached_;  // The interfaces that it has given a filter.

@@ -213,29 +213,25 @@ TEST_P(GatesTest, AConnectionThatChangesItsCpuKeepsItsOrder) {
 }
 
 // The numbered packets keep to one CPU. Two other connections of their chain go from CPU to CPU. The tagger
-// gets no more queues than it began with, so CPUs often cannot park their frames.
+// gets no more queues than it began with, so they are often all taken.
 class NoisyGatesTest : public GatesTest {
  protected:
-  void SetUp() override {
-    GatesTest::SetUp();
-    if (std::getenv("CW_ALONE") == nullptr)
-      GTEST_SKIP() << "it stops the CPUs of other taggers (N6554); set CW_ALONE";
-  }
-
   // Returns the longest time that ten packets took to send.
   Nanos send_amid_others() {
-    is_harmed = true;
     start({{1, kShut}});
     const std::array others{std::jthread(wander, all_cpus, 0), std::jthread(wander, all_cpus, 1)};
     Nanos longest = 0;
     for (const Nanos end = io::monotonic_now() + 3 * kSecond; io::monotonic_now() < end;) {
       const Nanos before = io::monotonic_now();
       flood(10);
+      if (changes_cpu) move_to(other_cpu());
       std::this_thread::sleep_for(std::chrono::microseconds(100));
       longest = std::max(longest, io::monotonic_now() - before);
     }
     return longest;
   }
+
+  bool changes_cpu = false;
 
  private:
   static void wander(const std::stop_token& stop, cpu_set_t cpus, int first) {
@@ -258,11 +254,32 @@ TEST_P(NoisyGatesTest, N6552_ARingOfCpusThatWaitForEachOtherIsBroken) {
   wait_until([&] { return read_at.size() == sent; });
 }
 
-TEST_P(NoisyGatesTest, Open_N6553_AConnectionStaysInOrderBesideOthersThatMove) {
+TEST_P(NoisyGatesTest, N6553_AConnectionStaysInOrderBesideOthersThatMove) {
   send_amid_others();
-  wait_until([&] { return read_at.size() == sent; });
-  if (delivered == offered) GTEST_SKIP() << "the bug did not show this time";
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(std::ranges::is_sorted(delivered[1])), "is_sorted");
+  expect_all_in_order();
+}
+
+// Neither knows of the other's held frames.
+TEST_P(NoisyGatesTest, N6554_CpusDoNotStopForEachOtherInTwoTaggers) {
+  timing::Schedule schedule = kShut;
+  schedule.key0 = 7;
+  pb::Chain elsewhere = chain_at("u", 1);
+  elsewhere.mutable_tagger()->set_points(0, point().direction == Point::Direction::kRx ? "a:tx" : "b:rx");
+  const std::unique_ptr<Watcher> other = tagger("u", {});
+  other->set_chain(elsewhere);
+  other->gates()->set_schedule(1, schedule);
+  other->gates()->hold_until(kForever);
+  EXPECT_LT(send_amid_others(), 900 * kMillisecond);
+  expect_all_in_order();
+  EXPECT_GT(other->stats().gates.held, 0);
+  EXPECT_EQ(other->stats().gates.harms, 0);
+}
+
+// Each change of CPU may need a barrier, and each packet finds its forerunner somewhere else.
+TEST_P(NoisyGatesTest, N6553_SoDoesOneThatKeepsMovingItself) {
+  changes_cpu = true;
+  send_amid_others();
+  expect_all_in_order();
 }
 
 class SlowCpuGatesTest : public GatesTest {
@@ -287,6 +304,17 @@ class SlowCpuGatesTest : public GatesTest {
       const TcFilter filter{index_of("d"), Point::Direction::kRx, handle, 1};
       ASSERT_TRUE(filter.add_clsact() && filter.attach(program.get()));
     }
+  }
+
+  // Leaves this thread on another CPU than the one that stalls, for 10 ms a filter, with chain 1's last
+  // packet.
+  void leave_a_stalled_cpu(uint32_t filters) {
+    move_to(sched_getcpu());
+    slow_down(sched_getcpu(), filters, 10 * kMillisecond);
+    watcher->gates()->set_schedule(1, kShut);
+    send_until_one_waits();
+    move_to(other_cpu());
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }
 };
 INSTANTIATE_TEST_SUITE_P(Points, SlowCpuGatesTest, testing::Values("b:rx:4789"));
@@ -321,7 +349,6 @@ TEST_P(SlowCpuGatesTest, AHeldPacketDoesNotPassOneThatIsStillInABacklog) {
 }
 
 // A spell has many plugs. Whoever adds to its queue while one is overdue runs the queue, and gets its timer.
-// A CPU may still do so if it stalls just as it joins, but not in half of the rounds.
 TEST_P(SlowCpuGatesTest, N2581_ALateCpuKeepsTheQueueThatAnotherJoins) {
   if (CPU_COUNT(&all_cpus) < 2) GTEST_SKIP() << "it needs two CPUs";
   add_bridge_and_cable();
@@ -329,7 +356,7 @@ TEST_P(SlowCpuGatesTest, N2581_ALateCpuKeepsTheQueueThatAnotherJoins) {
   const int owner = sched_getcpu();
   move_to(owner);
   const int joiner = other_cpu();
-  slow_down(owner);
+  slow_down(owner, 1, 50 * kMillisecond);
   Wire by_joiner("d", joiner);
   int stolen = 0;
   for (int round = 0; round < 8; ++round) {
@@ -353,7 +380,7 @@ TEST_P(SlowCpuGatesTest, N2581_ALateCpuKeepsTheQueueThatAnotherJoins) {
     while (const std::optional<Packet> frame = by_joiner.next())
       stolen += std::ranges::search(*frame, first).empty() ? 0 : 1;
   }
-  EXPECT_LT(stolen, 4);
+  EXPECT_EQ(stolen, 0);
 }
 
 // A veth's ring is emptied by the CPU that first added to it. With no hold, that is always the sender's.
@@ -387,33 +414,83 @@ TEST_P(SlowCpuGatesTest, H414_N2320_NoCpuOverfillsARingThatTheEndOfASpellHasLeft
   }
 }
 
-TEST_P(SlowCpuGatesTest, N1686_AConnectionThatLeavesAStalledCpuStaysInOrder) {
-  if (CPU_COUNT(&all_cpus) < 2) GTEST_SKIP() << "it needs two CPUs";
-  add_bridge_and_cable();
-  start({{1, {}}});
-  move_to(sched_getcpu());
-  slow_down(sched_getcpu(), 20, 10 * kMillisecond);
-  watcher->gates()->set_schedule(1, kShut);
-  send_until_one_waits();
-  move_to(other_cpu());
-  std::this_thread::sleep_for(std::chrono::milliseconds(20));
+class StalledGatesTest : public SlowCpuGatesTest {
+ protected:
+  void SetUp() override {
+    SlowCpuGatesTest::SetUp();
+    if (IsSkipped() || HasFailure()) return;
+    if (CPU_COUNT(&all_cpus) < 2) GTEST_SKIP() << "it needs two CPUs";
+    add_bridge_and_cable();
+    start({{1, {}}, {2, {}}});
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Points, StalledGatesTest, testing::Values("b:rx:4789", "c:tx:4789"));
+
+TEST_P(StalledGatesTest, N1686_AConnectionThatLeavesAStalledCpuStaysInOrder) {
+  leave_a_stalled_cpu(20);
   send();
   expect_all_in_order();
 }
 
-TEST_P(SlowCpuGatesTest, Open_N6551_AStallDoesNotSpreadToTheCpuThatAConnectionMovesTo) {
-  if (CPU_COUNT(&all_cpus) < 2) GTEST_SKIP() << "it needs two CPUs";
-  add_bridge_and_cable();
-  start({{1, {}}});
+// This thread may itself be kept from running until the stall is over, but not each time.
+TEST_P(StalledGatesTest, N6551_AStallDoesNotSpreadToTheCpuThatAConnectionMovesTo) {
+  bool went_on = false;
+  for (int round = 0; round < 5 && !went_on; ++round) {
+    leave_a_stalled_cpu(20);
+    const uint32_t stalled = sent - 1;
+    send();
+    send({2});
+    went_on = read_at.contains(sent - 1) && !read_at.contains(stalled);
+    ASSERT_NO_FATAL_FAILURE(expect_all_in_order());
+  }
+  EXPECT_TRUE(went_on);
+}
+
+TEST_P(StalledGatesTest, AFloodThatLeavesAStalledCpuStaysInOrder) {
+  leave_a_stalled_cpu(20);
+  flood(5000);
+  expect_all_in_order();
+}
+
+TEST_P(StalledGatesTest, OneThatFillsItsParkingQueueLosesNoneAndIsNotReorderedInSilence) {
+  is_harmed = true;
+  leave_a_stalled_cpu(80);
+  flood(kMostParked + 1000);
+  wait_until([&] { return read_at.size() == sent; });
+  EXPECT_TRUE(delivered == offered || stats().harms > 0);
+}
+
+class LatePlugsGatesTest : public SlowCpuGatesTest {};
+INSTANTIATE_TEST_SUITE_P(Points, LatePlugsGatesTest, testing::Values("b:rx", "a:tx"));
+
+// The CPU stalls until the spell is overdue. Its bucket keeps few of that time's tokens, so the plugs remain.
+TEST_P(LatePlugsGatesTest, N6555_NoPacketPassesASpellThatAStallHasDrawnOut) {
+  OwnNetwork::run(
+      "ip link add name c up type veth peer name d && ip link set dev d up && "
+      "ip address add 198.51.100.8/24 dev c && ip neighbour add 198.51.100.9 lladdr 02:00:00:00:00:07 dev c");
+  start({{1, kLong}});
   move_to(sched_getcpu());
-  slow_down(sched_getcpu(), 20, 10 * kMillisecond);
-  watcher->gates()->set_schedule(1, kShut);
+  slow_down(sched_getcpu(), 60, 10 * kMillisecond);
+  io::Descriptor numbered = std::move(sender);
+  send_to("198.51.100.9:9", "c");
+  const io::Descriptor stalling = std::exchange(sender, std::move(numbered));
   send_until_one_waits();
-  move_to(other_cpu());
-  std::this_thread::sleep_for(std::chrono::milliseconds(20));
-  const Nanos longest = longest_stop_until_last_arrives();
-  if (longest < 20 * kMillisecond) GTEST_SKIP() << "the bug did not show this time";
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest, 20 * kMillisecond), "longest");
+  ASSERT_EQ(::send(stalling.get(), "!", 1, 0), 1);
+  flood(300);
+  expect_all_in_order();
+}
+
+// Its own CPU sees no further frame, and ends it as a plug leaves.
+TEST_P(GatesTest, AFloodThatIsParkedBehindASpellEndsIt) {
+  start({{1, kLong}});
+  for (int spell = 0; spell < 10 && stats().flushes == 0; ++spell) {
+    watcher->gates()->set_schedule(1, kLong);
+    send_until_one_waits();
+    move_to(other_cpu());
+    flood(2 * kMostPackets);
+    ASSERT_NO_FATAL_FAILURE(expect_all_in_order());
+  }
+  EXPECT_GT(stats().flushes, 0);
 }
 
 TEST_P(GatesTest, AFloodBehindHeldPacketsEndsTheSpellAndLosesNone) {
@@ -527,7 +604,6 @@ TEST_P(HarmedGatesTest, N6550_NoCpuWaitsLongForAFrameThatABrokenDeviceHasLost) {
   if (CPU_COUNT(&all_cpus) < 2) GTEST_SKIP() << "it needs two CPUs";
   is_harmed = true;
   for (const std::string& harm : harms()) {
-    if (harm.starts_with("tc")) continue;  // No device shows that (N6551).
     watcher.reset();
     start({{1, kLong}});
     send_until_one_waits();

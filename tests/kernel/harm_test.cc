@@ -238,7 +238,13 @@ TEST_P(CgroupHarmTest, N1391_NoSpellBeginsWhileAHeavyCgroupFloods) {
 TEST_P(CgroupHarmTest, N1391_OnlyAHeavyCgroupStopsTheHolds) {
   start({{1, kShut}});
   enter("heavy");
-  expect_unheld("cgroup weight");
+  // The cgroup wants the CPU only while its task is awake, so that stays so until the frame has been
+  // received.
+  expect_unheld("cgroup weight", [this] {
+    send();
+    for (const Nanos limit = io::monotonic_now() + 60 * kSecond; read_at.size() < sent; receive())
+      ASSERT_LT(io::monotonic_now(), limit);
+  });
   enter("system.slice/some.service");
   expect_holds_again();
   expect_all_in_order();

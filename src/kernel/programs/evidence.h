@@ -60,20 +60,30 @@ CW_INLINE __u64 address_of_device(const KernelFields& at, OwnDevice device) {
                                                 : 0;
 }
 
+CW_INLINE __u64 qdisc_of(const KernelFields& at, __u32 queue) {
+  return field(address_of_device(at, device_of(queue)), at.device_qdisc);
+}
+
 // Whether the queue's own qdisc has anything waiting.
 extern "C" __attribute__((noinline)) int is_keeping(__u32 queue) {
   const HoldState* state = hold_state();
   if (state == nullptr) return 0;
-  const KernelFields& at = state->fields;
-  const __u64 device = address_of_device(at, device_of(queue));
-  return field<__u32>(field(device, at.device_qdisc), at.qdisc_length) != 0 ? 1 : 0;
+  return field<__u32>(qdisc_of(state->fields, queue), state->fields.qdisc_length) != 0 ? 1 : 0;
+}
+
+// Whether some CPU has yet to run it. Until that one has, no other's timer can.
+extern "C" __attribute__((noinline)) int is_scheduled(__u32 queue) {
+  constexpr __u64 kScheduled = 1;  // __QDISC_STATE_SCHED
+  const HoldState* state = hold_state();
+  if (state == nullptr) return 0;
+  return (field(qdisc_of(state->fields, queue), state->fields.qdisc_state) & kScheduled) != 0 ? 1 : 0;
 }
 
 // Bits of a device's state: __LINK_STATE_START and __LINK_STATE_NOCARRIER.
 inline constexpr __u64 kStarted = 1, kNoCarrier = 1 << 2;
 
 // Linux marks a device that is going before it drops any frame. It takes it out of `devices` only after a
-// grace period, which a CPU that waits holds up.
+// grace period.
 extern "C" __attribute__((noinline)) int is_running(__u32 device) {
   const HoldState* state = hold_state();
   if (state == nullptr) return 0;

@@ -20,7 +20,7 @@
   }
 
 CW_SHARED_ARRAY(GatesMap, cw::kernel::SlotGate, cw::kernel::kGates);
-CW_SHARED_ARRAY(QueuesMap, cw::kernel::Queue, 2 * cw::kernel::kMaxQueues);
+CW_SHARED_ARRAY(QueuesMap, cw::kernel::Queue, cw::kernel::kNoQueue);
 CW_SHARED_ARRAY(HoldMap, cw::kernel::HoldState, 1);
 
 GatesMap gates CW_SECTION(".maps");

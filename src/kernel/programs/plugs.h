@@ -1,5 +1,6 @@
 #pragma once
 
+#include "copy.h"
 #include "label.h"
 #include "match.h"
 
@@ -83,10 +84,7 @@ static long sow_plug(__u32 index, Sowing* sowing) {
     if (size == kPlugSizes - 1 || sowing->time % plug_time(size + 1) != 0) {
       if (sow(index, sowing) != 0) return 1;
       sowing->time -= plug_time(size);
-      Queue& queue = *sowing->queue;
-      queue.spent_at += plug_time(size);
-      queue.plugs[queue.plugs_in % kKnownPlugs] = {static_cast<__u32>(queue.spent_at), queue.in};
-      __sync_fetch_and_add(&queue.plugs_in, 1);
+      sowing->queue->spent_at += plug_time(size);
       return 0;
     }
   }
@@ -111,6 +109,31 @@ extern "C" __attribute__((noinline)) int use_seed(__sk_buff* seed) {
     sowing.time = label.amount;
     call(BPF_FUNC_loop, kMostPlugs + kFillerSize / 4, sow_plug, &sowing, 0);
   }
+  return 0;
+}
+
+struct Shrinking {
+  __sk_buff* seed;
+  __u32 longest;
+};
+
+static long shrink([[maybe_unused]] __u32 index, Shrinking* shrinking) {
+  const bool is_last = shrinking->seed->len - 4 <= shrinking->longest;
+  return !pop_tag(shrinking->seed, is_last ? kNobodysType : kVlanType) || is_last ? 1 : 0;
+}
+
+// Turns a seed into a parking queue's plug. It keeps no tag, which the queue would put into its bytes.
+extern "C" __attribute__((noinline)) int use_barrier_seed(__sk_buff* seed) {
+  HoldState* state = hold_state();
+  if (state == nullptr || trim(seed) == 0 || !add_tags(seed)) return 0;
+  Label label = label_of(seed, *state);
+  Shrinking shrinking{seed, longest_plug(label.amount != kNoQueue ? 1 : 0)};
+  call(BPF_FUNC_loop, kFillerSize / 4, shrink, &shrinking, 0);
+  if (seed->len >= kShortestFrame || call(BPF_FUNC_skb_vlan_pop, seed) != 0) return 0;
+  label.kind = Label::kBarrier;
+  put_label(seed, *state, label);
+  seed->priority = 0;
+  if (send_copy(seed, device_of(label.queue))) ++state->cpus[this_cpu() % kMaxCpus].barriers;
   return 0;
 }
 
