@@ -436,9 +436,10 @@ TEST_P(StalledGatesTest, N1686_AConnectionThatLeavesAStalledCpuStaysInOrder) {
 TEST_P(StalledGatesTest, N6551_AStallDoesNotSpreadToTheCpuThatAConnectionMovesTo) {
   bool went_on = false;
   for (int round = 0; round < 5 && !went_on; ++round) {
-    leave_a_stalled_cpu(20);
+    leave_a_stalled_cpu(30);
     const uint32_t stalled = sent - 1;
     send();
+    std::this_thread::sleep_for(std::chrono::milliseconds(40));
     send({2});
     went_on = read_at.contains(sent - 1) && !read_at.contains(stalled);
     ASSERT_NO_FATAL_FAILURE(expect_all_in_order());

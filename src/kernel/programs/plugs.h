@@ -42,12 +42,14 @@ static long cut_front([[maybe_unused]] __u32 index, __sk_buff** seed) {
 
 // Cuts the seed down to a filler's size at most. Linux cuts no tail off a tunnel's frame, and takes bytes
 // from the front only of IP. New kernels let a program unwrap a tunnel, and need that for a large frame.
+// They also drop a merged frame that has lost its headers, and only to cut its tail makes it a plain one.
 extern "C" __attribute__((noinline)) int trim(__sk_buff* seed) {
   constexpr __u32 kAllHeaders = 256;
   constexpr __u64 kUnwrapUdp = 1 << 10;  // BPF_F_ADJ_ROOM_DECAP_L4_UDP
   constexpr __u16 kIpv4 = 0x0800;
   const auto cut_tail = [seed] { return call(BPF_FUNC_skb_change_tail, seed, kAllHeaders, 0) == 0; };
-  if (seed->len > kAllHeaders && !cut_tail() && remove_bytes(seed, kFillerSize, kUnwrapUdp)) cut_tail();
+  const bool needs_cut = seed->len > kAllHeaders || seed->gso_size != 0;
+  if (needs_cut && !cut_tail() && remove_bytes(seed, kFillerSize, kUnwrapUdp)) cut_tail();
   if (seed->len > kFillerSize && seed->protocol != __builtin_bswap16(kIpv4) &&
       !(add_tags(seed) && pop_tag(seed, kIpv4)))
     return 0;
