@@ -254,6 +254,7 @@ Result<std::unique_ptr<HoldQueues>> HoldQueues::make(const Program& program, con
   Status status = made->make_hub();
   if (status) status = made->add(Direction::kRx);
   if (status) status = made->add(Direction::kTx);
+  if (status) status = made->make_seed_cutter();
   if (status && prods) status = made->make_prod_loop();
   if (!status) return status.error();
   const Result<bool> needs_mirred = made->needs_mirred();
@@ -281,6 +282,15 @@ Status HoldQueues::make_hub() {
   if (!noted) return noted.error();
   if (const Status attached = attach(hub_, Direction::kTx, "at_hub"); !attached) return attached;
   return serve(hub_, kHubDevice);
+}
+
+Status HoldQueues::make_seed_cutter() {
+  const Result<int> made = make_device("cwhcut", group_, "macvlan", [&](Netlink& request) {
+    request.add_value(IFLA_LINK, hub_).add_value(IFLA_GSO_MAX_SEGS, uint32_t{1});
+  });
+  if (!made) return made.error();
+  seed_cutter_ = *made;
+  return serve(seed_cutter_, kSeedCutter);
 }
 
 // A prod goes from the hub to a macvlan device, whose filter redirects it to an ifb device. That gives it
@@ -413,7 +423,7 @@ void HoldQueues::attach_last(int interface) {
 
 bool HoldQueues::are_in(const LinkNews& news) const {
   const auto has = [&](int device) { return news.concerns(device); };
-  return has(hub_) || has(dead_end_) || std::ranges::any_of(queues_ | std::views::join, has) ||
+  return has(hub_) || has(dead_end_) || has(seed_cutter_) || std::ranges::any_of(queues_ | std::views::join, has) ||
          std::ranges::any_of(parking_ | std::views::join, has) || std::ranges::any_of(outlets_, has) ||
          std::ranges::any_of(prod_loop_, has);
 }
@@ -424,7 +434,7 @@ bool HoldQueues::work() const {
         filter_for_queue(hub_, parking_number(false, index)).program() == 0)
       return false;
   }
-  return std::ranges::all_of(parking_ | std::views::join, is_up) && is_up(hub_) &&
+  return std::ranges::all_of(parking_ | std::views::join, is_up) && is_up(hub_) && is_up(seed_cutter_) &&
          std::ranges::all_of(queues_[0], is_up) && std::ranges::all_of(queues_[1], is_up) &&
          std::ranges::all_of(prod_loop_, is_up) &&
          (prod_loop_.empty() ||

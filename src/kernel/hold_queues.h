@@ -48,6 +48,7 @@ class HoldQueues {
       : program_(std::move(program)), owner_(std::move(owner)), group_(group) {}
 
   Status make_hub();
+  Status make_seed_cutter();
   Status make_prod_loop();
   Result<int> add_outlet(uint32_t queue);
   Status attach(int device, Point::Direction direction, const char* function) const;
@@ -59,6 +60,7 @@ class HoldQueues {
   uint32_t group_;
   int hub_ = 0;
   int dead_end_ = 0;  // The hub's port.
+  int seed_cutter_ = 0;
   std::array<std::vector<int>, 2> queues_;
   std::array<std::vector<int>, 2> parking_;
   std::vector<int> outlets_;    // Of the rx parking queues.

@@ -46,9 +46,9 @@ extern "C" __attribute__((noinline)) int add_barrier(__sk_buff* frame, __u32 num
   const __u32 in = current(queue->in);
   const __u32 shares = current(queue->shares_in);
   __sync_fetch_and_add(&queue->duds, 1);
-  put_label(frame, *state, {Label::kBarrierSeed, number, ticket, awaited});
-  send_copy(frame, kHubDevice);
-  remove_label(frame);
+  send_to_hub(frame, *state, {Label::kBarrierSeed, number, ticket, awaited});
+  if (current(cpu.barriers) == made && frame->gso_size != 0)
+    send_to_hub(frame, *state, {Label::kBarrierSeed, number, ticket, awaited, 0, 1});
   if (current(cpu.barriers) == made) return 0;
   if (is_keeping(number) != 0) queue->duds = 0;
   __sync_fetch_and_add(&queue->parking.barriers, 1);
@@ -118,13 +118,6 @@ extern "C" __attribute__((noinline)) __u32 park_behind(__sk_buff* frame, const P
   queue->parking.named = named;
   queue->opens = later(queue->opens, current(ahead->opens));
   return number;
-}
-
-// Keeps the queue shut until what is now in this CPU's backlog is through.
-CW_INLINE void park_behind_backlog(__sk_buff* frame, const HoldState& state, __u32 number) {
-  put_label(frame, state, {Label::kLap, number, 0, kFenceLaps + 1});
-  send_copy(frame, kHubDevice);
-  remove_label(frame);
 }
 
 // Returns 0 if the queue is full or broken. Otherwise the frame has its ticket and label, and must go there.

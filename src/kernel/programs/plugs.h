@@ -57,6 +57,21 @@ extern "C" __attribute__((noinline)) int trim(__sk_buff* seed) {
   return seed->len <= kFillerSize ? 1 : 0;
 }
 
+// Some kernels neither unwrap a merged frame of a tunnel nor let it lose its headers (N3341). Of that, only a
+// piece makes a plug, so a seed whose label says `merged` is cut on its way. That costs more.
+CW_INLINE void send_to_hub(__sk_buff* frame, HoldState& state, const Label& label) {
+  state.cpus[this_cpu() % kMaxCpus].wants_piece = label.merged;
+  put_label(frame, state, label);
+  send_copy(frame, label.merged != 0 ? kSeedCutter : kHubDevice);
+  remove_label(frame);
+}
+
+// At the hub: whether the seed is whole, or the first of its pieces.
+CW_INLINE bool is_first_piece(HoldState& state, const Label& label) {
+  return label.merged == 0 ||
+         __atomic_exchange_n(&state.cpus[this_cpu() % kMaxCpus].wants_piece, 0, __ATOMIC_RELAXED) != 0;
+}
+
 struct Sowing {
   __sk_buff* seed;
   Queue* queue;
@@ -133,6 +148,7 @@ extern "C" __attribute__((noinline)) int use_barrier_seed(__sk_buff* seed) {
   call(BPF_FUNC_loop, kFillerSize / 4, shrink, &shrinking, 0);
   if (seed->len >= kShortestFrame || call(BPF_FUNC_skb_vlan_pop, seed) != 0) return 0;
   label.kind = Label::kBarrier;
+  label.merged = 0;
   put_label(seed, *state, label);
   seed->priority = 0;
   if (send_copy(seed, device_of(label.queue))) ++state->cpus[this_cpu() % kMaxCpus].barriers;
