@@ -423,7 +423,8 @@ void HoldQueues::attach_last(int interface) {
 
 bool HoldQueues::are_in(const LinkNews& news) const {
   const auto has = [&](int device) { return news.concerns(device); };
-  return has(hub_) || has(dead_end_) || has(seed_cutter_) || std::ranges::any_of(queues_ | std::views::join, has) ||
+  return has(hub_) || has(dead_end_) || has(seed_cutter_) ||
+         std::ranges::any_of(queues_ | std::views::join, has) ||
          std::ranges::any_of(parking_ | std::views::join, has) || std::ranges::any_of(outlets_, has) ||
          std::ranges::any_of(prod_loop_, has);
 }

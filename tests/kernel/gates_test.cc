@@ -481,6 +481,20 @@ TEST_P(LatePlugsGatesTest, N6555_NoPacketPassesASpellThatAStallHasDrawnOut) {
   expect_all_in_order();
 }
 
+// A fresh spell begins while the connection is still parked behind the last.
+TEST_P(GatesTest, AParkedPacketWaitsForItsOwnSpell) {
+  start({{1, kShut}});
+  for (int i = 0; i < 100; ++i) {
+    send_slowly(1);
+    move_to(other_cpu());
+  }
+  expect_all_in_order();
+  wait_until([&] { return watcher->drain(sink) && sink.times.size() == sent; });
+  timing::Gate gate;
+  for (uint32_t number = 0; number < sent && stats().flushes == 0; ++number)
+    ASSERT_GE(read_at[number], gate.pass(kShut, sink.times[number] / kMicrosecond) * kMicrosecond) << number;
+}
+
 // Its own CPU sees no further frame, and ends it as a plug leaves.
 TEST_P(GatesTest, AFloodThatIsParkedBehindASpellEndsIt) {
   start({{1, kLong}});

@@ -25,6 +25,9 @@ inline constexpr __u64 kLongestPoll = 1'000'000;
 // In place of a queue: the frame found none, and goes on at once.
 inline constexpr __u32 kOvertakes = kNoQueue + 1;
 
+// In place of the queue that a barrier awaits: its ticket is the low bits of the time at which a spell ends.
+inline constexpr __u32 kSpellsEnd = kNoQueue + 2;
+
 CW_INLINE __u32& parked_count(HoldState& state, bool sent) {
   return sent ? state.parked[1] : state.parked[0];
 }
@@ -133,6 +136,9 @@ extern "C" __attribute__((noinline)) int park(__sk_buff* frame, const Passage* p
   if (current(queue->in) - out >= kMostParked || current(queue->shares_in) - shares_out >= kMostParkedShares)
     return 0;
 
+  if (passage->opens > current(queue->opens) && add_barrier(frame, number, kSpellsEnd, passage->opens) != 0)
+    queue->opens = passage->opens;
+
   // An ifb device keeps the order only within each receive queue. A silent queue may have lost its barrier.
   const __u32 batch_shares = state->room.has_ring != 0 ? kWholeRoom / 2 : kWholeRoom;
   const __u32 barred = current(queue->last_plug);
@@ -229,11 +235,17 @@ extern "C" __attribute__((noinline)) int is_barred(__u32 number, __u32 awaited, 
                                                 now > current(queue->moved_at) + kLongestFence)
     clear_parked(*state, *queue, number, queue->out, left);
 
+  // A spell ends early once its room has been filled, here as in its own queues.
   Queue* ahead = queue_at(awaited);
   const bool awaits = ahead != nullptr && is_pending(*ahead, ticket, now);
+  const bool has_filled = current(queue->shares_in) - queue->shares_out >= kWholeRoom;
+  if (awaited == kSpellsEnd && ticket - static_cast<__u32>(now) <= kLongestHold && !has_filled) {
+    parking.waited = 0;
+    return 1;
+  }
   if (awaits && now < current(ahead->opens)) {
     parking.waited = 0;
-    if (current(queue->shares_in) - queue->shares_out >= kWholeRoom) ahead->must_end = 1;
+    if (has_filled) ahead->must_end = 1;
   }
   const bool is_broken = awaits && parking.waited > kLongestPoll &&
                          (!has_its_devices(awaited) || state->spells[0].made + state->spells[1].made == 0);

@@ -4,6 +4,8 @@
 
 namespace cw::kernel {
 
+inline constexpr __u64 kLongestHold = 260'000'000;
+
 // What the gates made of a frame.
 struct Passage {
   __u64 address;  // The frame's.
