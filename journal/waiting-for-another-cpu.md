@@ -1,5 +1,7 @@
 # Waiting for another CPU
 
+This design was [replaced](no-cpu-waits.md).
+
 **The problem.** A connection that changes its CPU must follow its held frames on the old one. The new CPU spun for them, gave up in silence after 50 ms ([N1686](bugs/N1686-stalled-cpu-reorders.md)),
 and broke a deadlock by taking the other's queue over ([N1480](bugs/N1480-two-cpus-trade-held-connections.md)). A [parked](parking-frames.md) queue opened after 0.5 ms whatever had happened. A developer (a model) made these runs, on a machine at a load of 60 to 90.
 

@@ -11,4 +11,4 @@ Class: HARM
 
 **Fix.** It follows the waits for up to 16 CPUs. The same runs then had no such stop, in 18 and 8, and the longest was 49 ms; that build also had the trial in N6553. Without it, the test passed 24 of 24 runs. A ring is still broken by overtaking, which is [N6553](N6553-moving-connections-are-overtaken.md).
 
-**Test.** `NoisyGatesTest.N6552_*`, which shows it only on three CPUs or more. It runs only with `CW_ALONE=1`, and so not in CI, because of [N6554](N6554-cpus-freeze-beside-another-tagger.md).
+**Test.** `NoisyGatesTest.N6552_*`, which shows it only on three CPUs or more. The waits have since [been removed](../no-cpu-waits.md).

@@ -1,6 +1,6 @@
 # N6553: Connections that keep changing their CPUs can still put their chain's packets out of order, now and then in silence.
 
-Status: open
+Status: fixed
 Class: HARM
 
 **Found by.** A tester (a model), [trying the waits](../trying-the-waits.md). It is what [N1480](N1480-two-cpus-trade-held-connections.md)'s fix leaves.
@@ -22,4 +22,6 @@ The silent case was not traced. By the code, a CPU may decide to join a queue ju
 We tried having the owner wait until 0.1 ms after the last join. One silent case remained in 26 runs, against two without, so that is at most a part, and it was not kept.
 A queue also remembers only its last joiner, so an earlier one that stalls may take the timer unnoticed.
 
-**Test.** `NoisyGatesTest.Open_N6553_*`, which does not tell the two cases apart. It runs only with `CW_ALONE=1`, and so not in CI, because of [N6554](N6554-cpus-freeze-beside-another-tagger.md).
+**Fix.** No CPU adds to another's queue any more, and none overtakes to break a ring: a frame is [parked, and no CPU waits](../no-cpu-waits.md). P9's test has one try.
+
+**Test.** `NoisyGatesTest.N6553_*`, which demand order and no distrust. Before the fix all four cases failed.

@@ -1,6 +1,6 @@
 # N6554: With several taggers on the same CPUs, connections that keep changing CPU still stop them for a second.
 
-Status: open
+Status: fixed
 Class: HARM
 
 **Found by.** A tester (a model), [trying the waits](../trying-the-waits.md), after [N6552](N6552-three-cpus-wait-for-each-other.md)'s fix.
@@ -10,6 +10,6 @@ Class: HARM
 **Cause.** Not traced. Each tagger has its own record of which CPU waits, so by the code one CPU can wait in the first tagger for a CPU that waits for it in the second, and neither sees a ring.
 The two processes of a reload would be such a pair. It may also be a ring within one tagger that N6552's fix misses.
 
-**Ways out.** A record of waits that all of a host's taggers share, or a shorter limit ([N6551](N6551-a-stall-spreads-to-other-cpus.md)).
+**Fix.** A frame is [parked, and no CPU waits](../no-cpu-waits.md), so there is no ring of any kind. We did not find out which kind this was: at a load of about 100, one tagger alone also stopped its sender for a second, in both runs of N6552's test.
 
-**Test.** None in CI, where it would stop other tests' CPUs. Run two of `CW_ALONE=1 kernel_tests --gtest_filter='*N6552*' --gtest_repeat=20` on the same three busy cores.
+**Test.** `NoisyGatesTest.N6554_*` has two taggers, and stopped for 1.0 s at both points before the fix. The noisy tests now run beside each other, in CI too.
