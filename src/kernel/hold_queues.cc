@@ -362,7 +362,7 @@ Status HoldQueues::add_parking(Direction direction) {
 
 Result<int> HoldQueues::add_outlet(uint32_t queue) {
   const Result<int> device = make_device("cwhout", group_, "ifb", describe_ifb);
-  if (!device) return device;
+  if (!device) return device.error();
   outlets_.push_back(*device);
   Status status = add_no_qdisc(*device);
   if (status) status = attach(*device, Direction::kTx, "at_outlet");

@@ -258,6 +258,8 @@ extern "C" __attribute__((noinline)) int is_barred(__u32 number, __u32 awaited, 
   return 0;
 }
 
+inline constexpr __u64 kLongestHandover = 100'000'000;
+
 struct Handover {
   __u64 list;
   __u64 until;
@@ -268,16 +270,17 @@ static long await_handover([[maybe_unused]] __u32 index, Handover* handover) {
   return handover->list == 0 || read_clock() > handover->until ? 1 : 0;
 }
 
-// Adds the barrier to its queue again, before that can send anything else. From Linux 6.19, a CPU leaves its
-// addition in a list for another that is just adding, and that one needs only the queue's lock.
+// Adds the barrier to its queue again, before that can send anything else. That takes the queue's lock, for
+// whose holder Linux spins as long as it must. From 6.19 it leaves the addition in a list if another CPU is
+// just about to take that lock, so this waits for that one in the same way. It needs nothing of this CPU.
 extern "C" __attribute__((noinline)) int put_back(__sk_buff* barrier, __u32 number) {
   const HoldState* state = hold_state();
   if (state == nullptr || !send_copy(barrier, device_of(number))) return 0;
   const KernelFields& at = state->fields;
   if (at.qdisc_deferred == 0) return 1;
   const __u64 qdisc = qdisc_of(at, number);
-  Handover handover{qdisc != 0 ? qdisc + at.qdisc_deferred : 0, read_clock() + kLongestSpin};
-  call(BPF_FUNC_loop, 1 << 16, await_handover, &handover, 0);
+  Handover handover{qdisc != 0 ? qdisc + at.qdisc_deferred : 0, read_clock() + kLongestHandover};
+  call(BPF_FUNC_loop, 1 << 23, await_handover, &handover, 0);
   return handover.list == 0 ? 1 : 0;
 }
 
