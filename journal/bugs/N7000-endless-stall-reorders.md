@@ -1,9 +1,9 @@
 # N7000: A connection that leaves a stalled CPU overtakes its held frames after a second, or after 16,384 packets.
 
-Status: open
+Status: limit
 Class: HARM
 
-**Found by.** A developer (a model), as what [parking](../no-cpu-waits.md) leaves. It is offered as a limit.
+**Found by.** A developer (a model), as what [parking](../no-cpu-waits.md) leaves. A second model has checked the proof.
 
 **How it showed.** A CPU stalled for 0.8 s with one frame that it had let go, and 20,000 more of that connection came by another. In six runs of six, 3,616 passed it. None was lost, and the chain was distrusted, so `status` says why it is not held.
 
