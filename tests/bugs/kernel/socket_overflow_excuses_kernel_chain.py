@@ -22,7 +22,8 @@ def flood(port):
     line, end = socket.socket(type=socket.SOCK_DGRAM), time.time() + 0.5
     line.setsockopt(socket.SOL_UDP, 103, 8)  # UDP_SEGMENT
     while time.time() < end or not has_overflowed(port):
-        line.sendto(bytes(8 * 64), ("127.0.0.1", port))
+        for _ in range(500):  # A look at the sockets takes far longer than a send.
+            line.sendto(bytes(8 * 64), ("127.0.0.1", port))
 
 
 def test():
