@@ -48,3 +48,35 @@ Lint's being starved at idle priority costs nothing by itself: the cores are bus
 ## A wrong guess
 
 Our first list had 1,116 of the verdicts' tests twice, and we thought that CI ran them twice. We had started two ctests in one folder at once, and both had appended to the list that they discovered.
+
+## A second look, with whole runs
+
+A developer (a model) read the logs of three whole runs on 32 idle cores, which were not its own. They took 26 minutes with warm caches, and 29 with many files changed; the third was cut short.
+It put each test's time from the 29-minute run into a model of ctest's scheduler. **The new whole run is not measured here.** We expect 23 to 24 minutes when warm, so **20 is missed**.
+
+| Pass | Measured, s | Model, before | Model, after | Least possible |
+|---|---|---|---|---|
+| The builds, before the first test | 119 warm, 295 | | | |
+| `sanitize-logic` | 467, 552 | 472 | 418 | 411 |
+| `test-most` | 624, 637 | 625 | 629 | 621 |
+| `test-hooks` and `test-finds` | 118, 116 | 73 and 41 | 80 | 80 |
+| `sanitize-sockets` | 81, 46 | 39 | 39 | 38 |
+| `sanitize-hooks` | 95, 102 | 94 | 87 | 86 |
+
+The last column is the tests' times, by the cores that each holds, over 32. It sums to 1,236 s before any build. **So no order of these tests gets under 20 minutes,** and every pass is now within 2% of its least.
+
+| Change | Gain by itself |
+|---|---|
+| A simulation that `costs.txt` does not know starts early, and the list is new. | 54 s in the model. The real run lost more: a new test of 181 s started last, and ran nearly alone for two minutes. With a list that was one run old, the model gave 485 s without the rule, and 418 with it. |
+| The five scripts of `test-finds` run in the kernel's pass, each on four CPUs of its own. | 26 s. They had held the whole machine. |
+| The kernel's long tests start first. | 8 and 7 s |
+
+A longer list, of 450 simulations and not 150, gained 3 s when new and lost 37 s when one run old, without the rule. So the rule matters, and the list's length does not.
+
+| Not taken | Why |
+|---|---|
+| The plain simulations beside the sanitizers' build, with the scripts ordered by their times | 58 s at most, and only when warm. When cold it loses 9 s, and adds 32 tests to the memory of two builds and lint. |
+| Faster simulations | Profiles of the six dearest groups are flat: in five, no function has over 13%. The sixth spent about half its time waking a simulated tagger each microsecond, and has since been deleted with its feature. The simulator's queue is 4 to 12% of four of them, and allocates for each timer. Mending that might give 20 s; not tried. |
+| Moving scripts to simulated time | A script holds one core, so porting the longest, of 104 s, gains 3 s. The 473 cases together are 305 s. |
+| Fewer cores for the page's and the restores' tests, which mostly wait | Up to a minute, but they would share more than they were shown steady with. |
+| The sanitized simulations at idle priority beside the scripts | It is the only way to 20 minutes that we see, and would give up to 7. At loads near 80, with twelve scripts on six cores, 2 cases of 365 failed for the load alone. That is too many for CI. |
