@@ -52,6 +52,24 @@ void Bindings::review_soon(Binding& binding) { has_work_ = binding.is_unsure = t
 
 bool Bindings::has_work() const { return has_work_ || io::monotonic_now() >= look_abroad_at_; }
 
+std::optional<Bindings::Scene> Bindings::scene() const {
+  Scene scene;
+  std::set<int> suspects;
+  for (const auto& [key, binding] : bindings_) {
+    if (!binding.is_wanted) continue;
+    if (binding.is_unsure || has_work()) return std::nullopt;
+    scene.names.insert(key.name);
+    scene.met.insert(binding.met.begin(), binding.met.end());
+    suspects.insert(binding.suspects.begin(), binding.suspects.end());
+    if (const int index = binding.outcome.interface; index != 0) {
+      scene.met.insert(index);
+      scene.bound[index] = {binding.last->name, binding.last->address};
+    }
+  }
+  for (const int suspect : suspects) scene.bound.erase(suspect);
+  return scene;
+}
+
 bool Bindings::is_absent(const Key& key) const {
   const Binding& binding = bindings_.at(key);
   return binding.outcome.interface == 0 && !binding.outcome.is_blind && binding.suspects.empty() &&
@@ -132,7 +150,7 @@ void Bindings::follow(const Key& key, Binding& binding, const LinkNews& news) {
   if (named == news.names.end() || (binding.last && binding.last->index != 0)) return;
   for (const int index : std::views::keys(named->second)) {
     binding.has_left |= news.moved.contains(index) && !binding.met.contains(index);
-    const Result<Link> link = find_link(index);
+    const Result<Link> link = news.find(index);
     if (!link || !link->guest || !knows_guest(key, binding)) continue;
     const Owner owner = owner_of(*link, key, binding);
     if (owner == Owner::kOwn && link->name != key.name) return keep(*link, key, binding);
@@ -167,7 +185,7 @@ std::vector<Bindings::Change> Bindings::hear(const LinkNews& news) {
     const bool has_suspect_gone_unseen = std::ranges::any_of(
         binding.suspects, [&](int each) { return news.deleted.contains(each) && news.ran.contains(each); });
     follow(key, binding, news);
-    resolve(key, binding);
+    resolve(key, binding, news);
     const bool has_moved = is_deleted || binding.outcome.interface != before.interface;
     const auto was_up_unmet = [&](const auto& each) {
       return each.second && !binding.met.contains(each.first);
@@ -214,9 +232,10 @@ Bindings::Outcome Bindings::judge(const Link& link, const Key& key, const Bindin
                   key.name)};
 }
 
-void Bindings::resolve(const Key& key, Binding& binding) {
-  const Result<Link> named = find_link(key.name);
+void Bindings::resolve(const Key& key, Binding& binding, const LinkNews& news) {
   const int had = binding.last ? binding.last->index : 0;
+  // One that it has may be half deleted, and Linux tells of that only afterwards.
+  const Result<Link> named = had == 0 ? news.find(key.name) : find_link(key.name);
   Result<Link> kept = had == 0                       ? Error{Code::kNotFound}
                       : named && named->index == had ? named
                                                      : find_link(had);
@@ -311,6 +330,20 @@ void Bindings::weigh_suspects(const Key& key, Binding& binding) {
   }
 }
 
+// Keys of one name share a mark.
+void Bindings::add_marks() {
+  std::map<std::pair<int, std::string>, Result<std::string>> added;
+  for (const auto& [key, is_new] : std::exchange(unmarked_, {})) {
+    Binding& binding = bindings_.at(key);
+    if (binding.last->index == 0) continue;
+    const auto [mark, is_first] = added.try_emplace({binding.last->index, key.name});
+    if (is_first) mark->second = add_mark(*binding.last, key.name);
+    if (!mark->second && is_new) spdlog::warn("{}", mark->second.error().message);
+    if (mark->second) binding.mark = *mark->second;
+    is_unsaved_ |= !!mark->second;
+  }
+}
+
 // A guest that has run cannot choose whose interface the point will take next.
 void Bindings::keep(const Link& link, const Key& key, Binding& binding) {
   const bool is_same = binding.last && (binding.last->index == link.index || is_last(link, binding));
@@ -320,10 +353,9 @@ void Bindings::keep(const Link& link, const Key& key, Binding& binding) {
     kept.is_anonymous = binding.last->is_anonymous;
   }
   if (link.guest && !is_last(link, binding)) {
-    const Result<std::string> mark = add_mark(link, key.name);
-    if (!mark && !is_same) spdlog::warn("{}", mark.error().message);
-    const std::string before = std::exchange(binding.mark, mark ? *mark : "");
+    const std::string before = std::exchange(binding.mark, mark_of(link, key.name).value_or(""));
     is_unsaved_ |= binding.mark != before;
+    if (binding.mark.empty()) unmarked_.emplace(key, !is_same);
   }
   const bool has_run = link.is_running || (is_same && binding.has_run);
   is_unsaved_ |= !is_same || kept.index != binding.last->index || has_run != binding.has_run ||

@@ -47,6 +47,18 @@ class Bindings {
     bool may_have_missed = false;
   };
 
+  // All that news must name to change an outcome, and the interfaces that are beyond doubt.
+  struct Scene {
+    struct Bound {
+      std::string name;
+      MacAddress address{};
+    };
+
+    std::set<std::string> names;
+    std::set<int> met;
+    std::map<int, Bound> bound;
+  };
+
   // With an empty path it keeps no file. If it `awaits_recall`, no point takes its first guest before that.
   Bindings(std::filesystem::path file, bool awaits_recall);
   ~Bindings();
@@ -61,7 +73,11 @@ class Bindings {
   bool is_absent(const Key& key) const;  // No interface may be its own, whether that runs or not.
 
   std::vector<Change> hear(const LinkNews& news);
-  bool has_work() const;  // For hear(), even without news.
+  bool has_work() const;               // For hear(), even without news.
+  std::optional<Scene> scene() const;  // Nothing if an outcome may change without such news.
+
+  // Call it after each set_chain() and hear(). It waits for Linux, so attach to new interfaces first.
+  void add_marks();
 
   // A process that takes over from another has no gap in its news, if that one vouches for the chain's keys,
   // and for those of them that are absent. So it searches for none in between. Call hear() after the last.
@@ -104,7 +120,7 @@ class Bindings {
   Outcome judge(const Link& link, const Key& key, const Binding& binding) const;
   void inherit(const Key& key, const Wanted& wanted);
   void follow(const Key& key, Binding& binding, const LinkNews& news);
-  void resolve(const Key& key, Binding& binding);
+  void resolve(const Key& key, Binding& binding, const LinkNews& news = {});
   Status search(const Key& key, Binding& binding);
   bool is_another_ports(const Link& link, const Key& key) const;
   void weigh_suspects(const Key& key, Binding& binding);
@@ -120,6 +136,7 @@ class Bindings {
   std::filesystem::path file_;
   std::string boot_;
   std::map<Key, Binding> bindings_;
+  std::map<Key, bool> unmarked_;                    // With whether the interface is new.
   std::set<ChainId> confirmed_;                     // The chains of which it has had every key.
   std::optional<Result<std::vector<Link>>> links_;  // All that there are, until there is news of any.
   bool awaits_recall_;

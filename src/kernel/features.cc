@@ -8,6 +8,7 @@
 
 #include <array>
 
+#include "kernel/keeper.h"
 #include "os/udp.h"
 
 namespace cw::kernel {
@@ -24,6 +25,7 @@ bool FeatureReader::ask(const std::string& interface, void* question) const {
   ifreq request{};
   interface.copy(request.ifr_name, sizeof request.ifr_name - 1);
   request.ifr_data = static_cast<char*>(question);
+  const RtnlWait wait;
   return ioctl(control_.get(), SIOCETHTOOL, &request) == 0;
 }
 

@@ -12,6 +12,7 @@
 #include <system_error>
 #include <thread>
 
+#include "kernel/keeper.h"
 #include "kernel/netlink.h"
 #include "kernel/programs/gate_layout.h"
 #include "kernel/shapers.h"
@@ -416,8 +417,10 @@ void HoldQueues::attach_last(int interface) {
     attached_.insert(interface);
     tcx.detach(program_.id("hold_received"));
   } else if (!tcx.has(program_.id("hold_received"))) {
+    const int function = program_.function("hold_received");
+    const RtnlWait wait;
     std::this_thread::sleep_for(kOthersTurn);
-    tcx.attach(program_.function("hold_received"), [](uint32_t /*other*/) { return true; });
+    tcx.attach(function, [](uint32_t /*other*/) { return true; });
   }
 }
 

@@ -6,6 +6,8 @@
 #include <net/if_arp.h>
 #include <sodium.h>
 
+#include <fstream>
+#include <sstream>
 #include <system_error>
 
 #include "kernel/netlink.h"
@@ -19,6 +21,12 @@ constexpr std::string_view kMarkPrefix = "chainwitness/";  // No primary name ha
 
 bool is_running(const ifinfomsg& head) {
   return (head.ifi_flags & IFF_UP) != 0 && (head.ifi_flags & kHasCarrier) != 0;
+}
+
+std::optional<std::string> current_name(int index) {
+  std::array<char, IF_NAMESIZE> name{};
+  return if_indextoname(index, name.data()) != nullptr ? std::optional<std::string>(name.data())
+                                                       : std::nullopt;
 }
 
 Status ask_for_link(Netlink request, const Netlink::Visit& visit) {
@@ -117,6 +125,8 @@ Result<Link> find_link(int index, std::optional<int32_t> space) {
 }
 
 Result<Link> find_link(const std::string& name) {
+  if (const Result<int> index = index_of_link(name); !index && index.error().code == Code::kNotFound)
+    return index.error();
   Netlink request(RTM_GETLINK, 0, ifinfomsg{});
   request.add(IFLA_IFNAME, name);
   return describe_link(std::move(request));
@@ -158,14 +168,58 @@ Result<std::string> add_mark(const Link& link, const std::string& name) {
   return mark;
 }
 
-bool has_gone(int interface) {
-  std::array<char, IF_NAMESIZE> name{};
-  return if_indextoname(interface, name.data()) == nullptr && errno == ENXIO;
-}
+bool has_gone(int interface) { return !current_name(interface) && errno == ENXIO; }
 
 std::string name_of_link(int index) {
-  const Result<Link> link = find_link(index);
-  return link ? link->name : fmt::format("interface {}", index);
+  return current_name(index).value_or(fmt::format("interface {}", index));
+}
+
+// if_nametoindex() would have Linux look for a module, for a name that is missing.
+Result<int> index_of_link(const std::string& name) {
+  const io::Descriptor asker(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  int index = 0;
+  socklen_t size = sizeof index;
+  if (setsockopt(asker.get(), SOL_SOCKET, SO_BINDTODEVICE, name.data(), name.size()) == 0 &&
+      getsockopt(asker.get(), SOL_SOCKET, SO_BINDTOIFINDEX, &index, &size) == 0)
+    return index;
+  return fail(errno == ENODEV ? Code::kNotFound : Code::kIo, "cannot look for an interface: {}",
+              std::system_category().message(errno));
+}
+
+// Each line has a name, a colon, and eight counts for each direction, of which the first is the bytes.
+std::optional<std::map<int, LinkBytes>> bytes_of_links(const std::set<int>& interfaces) {
+  std::map<std::string, int> unread;
+  for (const int index : interfaces) {
+    if (const std::optional<std::string> name = current_name(index)) {
+      unread[*name] = index;
+    } else if (!has_gone(index)) {
+      return std::nullopt;
+    }
+  }
+  std::map<int, LinkBytes> counts;
+  std::ifstream file("/proc/thread-self/net/dev");
+  for (std::string line; !unread.empty() && std::getline(file >> std::ws, line);) {
+    const size_t colon = line.find(':');
+    const auto wanted = unread.extract(line.substr(0, colon));
+    if (!wanted) continue;
+    std::istringstream rest(line.substr(colon + 1));
+    std::array<uint64_t, 9> numbers{};
+    for (uint64_t& number : numbers) rest >> number;
+    if (!rest || current_name(wanted.mapped()) != wanted.key()) return std::nullopt;
+    counts[wanted.mapped()] = {numbers.front(), numbers.back()};
+  }
+  return unread.empty() ? std::optional(counts) : std::nullopt;
+}
+
+Result<Link> LinkNews::find(int index) const {
+  if (deleted.contains(index) && has_gone(index)) return Error{Code::kNotFound, "it has gone"};
+  const auto told = tap_devices.find(index);
+  return is_current && !is_incomplete && told != tap_devices.end() ? told->second : find_link(index);
+}
+
+Result<Link> LinkNews::find(const std::string& name) const {
+  const auto told = std::ranges::find(tap_devices, name, [](const auto& each) { return each.second.name; });
+  return is_current && !is_incomplete && told != tap_devices.end() ? told->second : find_link(name);
 }
 
 Result<io::Descriptor> listen_to_links() {
@@ -177,14 +231,13 @@ Result<io::Descriptor> listen_to_links() {
 }
 
 // A failed attempt to attach makes and removes a filter chain, which must not cause another attempt.
-LinkNews read_link_news(int socket) {
+void read_link_news(int socket, LinkNews& news) {
   static_assert(offsetof(ifinfomsg, ifi_index) == offsetof(tcmsg, tcm_ifindex));
   struct {
     nlmsghdr header;
     ifinfomsg place;
     std::array<uint8_t, 4096> attributes;  // Those that may be cut off come after all that are read.
   } message{};
-  LinkNews news;
   for (; recv(socket, &message, sizeof message, 0) >= 0 || errno == ENOBUFS; message = {}) {
     const uint16_t type = message.header.nlmsg_type;
     const int index = message.place.ifi_index;
@@ -200,6 +253,13 @@ LinkNews read_link_news(int socket) {
     if (!of_link) news.refiltered.insert(index);
     if (!of_link || message.place.ifi_family != AF_UNSPEC) continue;  // A bridge tells of its ports too.
     news.names[text_in(message.attributes, IFLA_IFNAME)][index] |= (message.place.ifi_flags & IFF_UP) != 0;
+    if (type == RTM_NEWLINK && message.place.ifi_change == ~0U) news.made.insert(index);
+    news.tap_devices.erase(index);
+    if (type == RTM_NEWLINK && message.header.nlmsg_len <= sizeof message &&
+        text_in(value_in(message.attributes, IFLA_LINKINFO), IFLA_INFO_KIND) == "tun") {
+      const Bytes all(reinterpret_cast<const uint8_t*>(&message), message.header.nlmsg_len);
+      news.tap_devices[index] = parse_link(all.subspan(sizeof message.header), std::nullopt);
+    }
     if (is_running(message.place)) news.ran.insert(index);
     if (const auto address = number_in<MacAddress>(message.attributes, IFLA_ADDRESS))
       news.addresses[index].insert(*address);
@@ -207,7 +267,6 @@ LinkNews read_link_news(int socket) {
     news.deleted.insert(index);
     if (number_in<int>(message.attributes, IFLA_NEW_IFINDEX)) news.moved.insert(index);
   }
-  return news;
 }
 
 }  // namespace cw::kernel

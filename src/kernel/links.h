@@ -54,10 +54,24 @@ Result<std::vector<Link>> list_links();
 std::optional<std::string> mark_of(const Link& link, const std::string& name);
 Result<std::string> add_mark(const Link& link, const std::string& name);
 
-std::string name_of_link(int index);  // For a message.
+// These wait for no lock.
+std::string name_of_link(int index);                 // For a message.
+Result<int> index_of_link(const std::string& name);  // As for find_link().
 
 // Linux has then closed it, and no frame of it is in any program. This waits for no lock.
 bool has_gone(int interface);
+
+// The bytes that these interfaces have passed, but for those that have gone. This waits for no lock either,
+// but reads every interface's counts. Nothing if interfaces changed meanwhile.
+struct LinkBytes {
+  uint64_t received = 0;
+  uint64_t sent = 0;
+
+  uint64_t of(Point::Direction direction) const {
+    return direction == Point::Direction::kRx ? received : sent;
+  }
+};
+std::optional<std::map<int, LinkBytes>> bytes_of_links(const std::set<int>& interfaces);
 
 // What may have changed.
 struct LinkNews {
@@ -66,6 +80,8 @@ struct LinkNews {
   std::set<int> deleted;                          // those that have left the namespace,
   std::set<int> moved;                            // and those of these that live on in another.
   std::set<int> ran;                              // Those that were running at some time.
+  std::set<int> made;                             // Those that have just come into being here.
+  std::map<int, Link> tap_devices;                // Those that still exist, as last told of.
   std::map<int, std::set<MacAddress>> addresses;  // That each has had.
 
   // Each name that was told of, the interfaces that have had it, and whether each was up meanwhile.
@@ -74,10 +90,15 @@ struct LinkNews {
   bool anything = false;       // Something has changed that is no one interface's,
   bool is_incomplete = false;  // or some news was lost.
 
+  // It was read just now, so it answers for the tap devices that it tells of. To ask Linux takes its lock.
+  bool is_current = false;
+  Result<Link> find(int index) const;
+  Result<Link> find(const std::string& name) const;
+
   bool concerns(int interface) const { return anything || interfaces.contains(interface); }
 };
 
-Result<io::Descriptor> listen_to_links();  // It can be read once there is news.
-LinkNews read_link_news(int socket);
+Result<io::Descriptor> listen_to_links();         // It can be read once there is news.
+void read_link_news(int socket, LinkNews& news);  // Adds to it.
 
 }  // namespace cw::kernel

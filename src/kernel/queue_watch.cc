@@ -13,8 +13,10 @@ void QueueWatch::set_chain(ChainId chain, tap::Side side, std::vector<std::strin
   if (chains_.empty()) drops_.clear();
 }
 
+bool QueueWatch::is_due() const { return !chains_.empty() && io::monotonic_now() >= looked_at_ + kLookEvery; }
+
 std::vector<tap::Lapse> QueueWatch::look() {
-  if (chains_.empty() || io::monotonic_now() < looked_at_ + kLookEvery) return {};
+  if (!is_due()) return {};
   const Nanos from = std::exchange(looked_at_, io::monotonic_now());
   const std::map<int, uint32_t> before = std::exchange(drops_, queue_drops());
   std::map<std::string, uint64_t> dropped;

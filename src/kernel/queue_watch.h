@@ -17,6 +17,7 @@ class QueueWatch {
 
   // A lapse for each chain whose queues have dropped frames since the last look, unless that was just now.
   std::vector<tap::Lapse> look();
+  bool is_due() const;
 
  private:
   struct Declared {

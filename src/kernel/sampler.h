@@ -13,8 +13,9 @@ class Sampler {
  public:
   static Result<std::unique_ptr<Sampler>> open(const Program& program);
 
-  // Brings up or replaces a device that has been set down or removed. Call it often.
+  // Brings up or replaces a device that has been set down or removed.
   void mend(bool interfaces_changed);
+  bool needs_mending() const;                       // Even if none has changed.
   const Status& status() const { return status_; }  // Why that has not helped.
 
   // Whether both devices have been up from then until now. It asks the kernel.

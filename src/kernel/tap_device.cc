@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <system_error>
 
+#include "kernel/keeper.h"
 #include "kernel/netlink.h"
 
 namespace cw::kernel {
@@ -29,6 +30,7 @@ constexpr std::array kOffers = {kMergedTcp | kTrains | kMergedTunnels, kMergedTc
 }  // namespace
 
 Result<TapDevice> TapDevice::make(bool offloads) {
+  const RtnlWait wait;
   TapDevice device;
   device.fd_ = io::Descriptor(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC));
   const int fd = device.fd();
@@ -57,6 +59,7 @@ Result<TapDevice> TapDevice::make(bool offloads) {
 }
 
 Status TapDevice::bring_up() const {
+  const RtnlWait wait;
   ifreq request{};
   request.ifr_ifindex = index_;
   const bool named = ioctl(control_.get(), SIOCGIFNAME, &request) == 0;

@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <cstring>
 
+#include "kernel/keeper.h"
 #include "kernel/netlink.h"
 #include "kernel/shapers.h"
 
@@ -42,6 +43,7 @@ struct Options : bpf_tc_opts {
 
 bool TcFilter::add_clsact() const {
   bpf_tc_hook hook = hook_of(*this);
+  const RtnlWait wait;
   return bpf_tc_hook_create(&hook) == 0 || errno == EEXIST;
 }
 
@@ -57,6 +59,7 @@ bool TcFilter::attach(int function) const {
   Options options(*this);
   options.prog_fd = function;
   options.flags = BPF_TC_F_REPLACE;
+  const RtnlWait wait;
   return bpf_tc_attach(&hook, &options) == 0;
 }
 
@@ -111,6 +114,7 @@ std::vector<uint32_t> TcFilter::programs_before() const {
 uint32_t TcFilter::program() const {
   const bpf_tc_hook hook = hook_of(*this);
   Options options(*this);
+  const RtnlWait wait;
   return bpf_tc_query(&hook, &options) == 0 ? options.prog_id : 0;
 }
 
@@ -118,6 +122,7 @@ uint32_t TcFilter::program() const {
 void TcFilter::detach() const {
   const bpf_tc_hook hook = hook_of(*this);
   const Options options(*this);
+  const RtnlWait wait;
   bpf_tc_detach(&hook, &options);
 }
 

@@ -8,6 +8,8 @@
 
 #include <algorithm>
 
+#include "kernel/keeper.h"
+
 namespace cw::kernel {
 namespace {
 
@@ -48,7 +50,10 @@ struct NewLink {
   uint64_t revision = 0;
 };
 
-int ask(bpf_cmd command, auto&& request) { return syscall(SYS_bpf, command, &request, sizeof request); }
+int ask(bpf_cmd command, auto&& request) {
+  const RtnlWait wait;
+  return syscall(SYS_bpf, command, &request, sizeof request);
+}
 
 uint32_t hook_of(const Tcx& tcx) { return tcx.direction == Point::Direction::kRx ? kIngress : kEgress; }
 
@@ -64,9 +69,9 @@ Change change_to(const Tcx& tcx, const Tcx::List& list, int function, uint32_t b
 }
 
 // A chain's taps all attach at about one moment.
-int insert(const Tcx& tcx, int function, const Tcx::RunsEarlier& runs_earlier, int (*make)(const Change&)) {
-  for (;;) {
-    const Tcx::List list = tcx.list();
+int insert(const Tcx& tcx, int function, const Tcx::RunsEarlier& runs_earlier, Tcx::List list,
+           int (*make)(const Change&)) {
+  for (;; list = tcx.list()) {
     const auto earlier = std::find_if(list.programs.rbegin(), list.programs.rend(), runs_earlier);
     const int result = make(change_to(tcx, list, function, earlier != list.programs.rend() ? *earlier : 0));
     if (result >= 0 || errno != ESTALE) return result;
@@ -101,13 +106,13 @@ Tcx::List Tcx::list() const {
 
 bool Tcx::has(uint32_t program) const { return std::ranges::count(list().programs, program) > 0; }
 
-bool Tcx::attach(int function, const RunsEarlier& runs_earlier) const {
-  return insert(*this, function, runs_earlier,
+bool Tcx::attach(int function, const RunsEarlier& runs_earlier, const List& presumed) const {
+  return insert(*this, function, runs_earlier, presumed,
                 [](const Change& change) { return ask(BPF_PROG_ATTACH, change); }) == 0;
 }
 
-io::Descriptor Tcx::link(int function, const RunsEarlier& runs_earlier) const {
-  return io::Descriptor(insert(*this, function, runs_earlier, [](const Change& at) {
+io::Descriptor Tcx::link(int function, const RunsEarlier& runs_earlier, const List& presumed) const {
+  return io::Descriptor(insert(*this, function, runs_earlier, presumed, [](const Change& at) {
     return ask(BPF_LINK_CREATE,
                NewLink{at.function, at.interface, at.hook, at.flags, at.behind, at.revision});
   }));

@@ -27,13 +27,16 @@ struct Tcx {
   int interface = 0;
   Point::Direction direction = Point::Direction::kRx;
 
+  static List untouched() { return {.revision = 1}; }
+
   List list() const;  // Empty if the kernel has no tcx, or the interface has gone.
   bool has(uint32_t program) const;
 
   // These set errno if they fail. The first outlives the process, and the second lasts as long as its
-  // descriptor.
-  bool attach(int function, const RunsEarlier& runs_earlier) const;
-  io::Descriptor link(int function, const RunsEarlier& runs_earlier) const;
+  // descriptor. They ask for the list only if it is not as `presumed`.
+  bool attach(int function, const RunsEarlier& runs_earlier, const List& presumed = untouched()) const;
+  io::Descriptor link(int function, const RunsEarlier& runs_earlier,
+                      const List& presumed = untouched()) const;
 
   // Puts a function in the place of one that attach() put there, in one step. Both are descriptors.
   bool replace(int former, int function) const;

@@ -2,8 +2,10 @@
 
 #include <map>
 
+#include "kernel/backlog.h"
 #include "kernel/gates.h"
 #include "kernel/hooks.h"
+#include "kernel/keeper.h"
 #include "kernel/point_map.h"
 #include "kernel/point_numbers.h"
 #include "kernel/queue_watch.h"
@@ -25,6 +27,9 @@ struct WatcherOptions {
   bool adds_clsact = false;        // As in Hooks::Owner.
   std::filesystem::path bindings;  // The file of its Bindings.
   bool awaits_recall = false;      // Likewise.
+
+  // A Keeper follows ports and interfaces, and no drain waits for it. Otherwise each call does all its work.
+  bool has_keeper = false;
 };
 
 struct WatcherStats {
@@ -46,15 +51,19 @@ class Watcher {
 
   // Watches the chain from now on, if these settings give the node points. There is no gap at those that it
   // keeps. Drain the ring first, since what is left there of a side that loses all its points is not told.
+  // This waits for Linux, unless only the chain's ports or key have changed.
   void set_chain(const pb::Chain& settings);
   void remove_chain(ChainId id);
 
   // As for a Reader. Call it when fd() can be read, and before through() is needed.
   bool drain(Sink& sink);
-  Nanos through() const;  // kForever while it watches no chain.
+  Nanos read_through() const;  // Of the ring alone. kForever while it watches no chain.
+
+  // No later than that, and only as far as what changes to interfaces and ports have cost is told.
+  Nanos through() const;
 
   // No later than through(), and only as far as it is shown that no frame got past the program untold.
-  Nanos audited_through() const { return std::min(through(), audited_through_); }
+  Nanos audited_through() const { return std::min(through(), std::max(audited_through_, counted_through_)); }
 
   // Drain by then too. A change to an interface has no date, and so excuses all the time since the last
   // drain.
@@ -67,7 +76,8 @@ class Watcher {
   // The packets of a chain that is shed are only counted, and told as lapses.
   void set_shed(ChainId id, bool shed);  // As in Reader.
 
-  // A tagger's, once its program is loaded; otherwise null.
+  // A tagger's, once its program is loaded; otherwise null. With a keeper, use them only during a turn.
+  Keeper::Turn turn() const { return Keeper::Turn(keeper_); }
   Gates* gates() const { return loaded_ ? loaded_->gates.get() : nullptr; }
 
   // A tap hands its points to the next process in these four steps, by turns. Each frame is then in just one
@@ -81,13 +91,15 @@ class Watcher {
   std::set<ChainId> inherit(const WholeChains& chains);
 
   void hurry_audit() const;
+  void dismiss_keeper();  // Before that audit.
 
   // What recall() changes takes effect at the next drain.
-  void recall(const pb::SavedBindings& kept) { bindings_.recall(kept); }
-  pb::SavedBindings bindings_of_names() const { return bindings_.of_names(); }
+  void recall(const pb::SavedBindings& kept);
+  pb::SavedBindings bindings_of_names() const;
 
   WatcherStats stats() const;
-  pb::PortStates port_states(ChainId id) const;  // Of the chain's ports that are in its sets.
+  bool is_settled() const;                       // Its keeper has nothing to do.
+  pb::PortStates port_states(ChainId id) const;  // Of the chain's ports that are in its sets, once it is.
 
   // `survey` must last from the one to the other.
   void begin_survey(Survey& survey);
@@ -136,6 +148,12 @@ class Watcher {
     std::map<Hooks::Hook, SideId> new_hooks;  // With the side whose points the program had from the start.
   };
 
+  // A chain's latest settings, whether or not they have been acted on.
+  struct Terms {
+    std::string lasting;          // All but its ports and key.
+    std::set<std::string> ports;  // Serialized.
+  };
+
   struct Loaded {
     Program program;
     std::shared_ptr<void> shared;
@@ -153,8 +171,10 @@ class Watcher {
   Status load();
   void load_if_due();
   Result<uint32_t> open_slot();
+  static Terms terms_of(const pb::Chain& settings);
+  void apply(const pb::Chain& settings, std::optional<Nanos> asked_at);
   void set_side(SideId id, const pb::Chain& settings, std::span<const WantedPoint> points, bool has_sets,
-                Permissions allowed);
+                Permissions allowed, std::optional<Nanos> asked_at);
   void remove_side(SideId id);
   std::optional<Spot> spot_of(const WatchedSide& side, const Wanted& wanted) const;
   void lay_side(SideId id, Nanos since, Births& births);
@@ -173,7 +193,13 @@ class Watcher {
   Status check(SideId id, const Wanted& wanted) const;
   Status check(SideId id) const;
   void note_unwatched(SideId id, Nanos since, const Error& why);
-  void hear_changes(Nanos reordered_since);
+  bool hear_changes(const Auditor::News& audit);
+  bool uses_keeper() const { return options_.has_keeper && !options_.succeeds; }
+  void work();
+  void change_ports(const Backlog::Step& step);
+  void follow(const LinkNews& news, Nanos since);
+  void count_instead();
+  void add_troubles(WatcherStats& stats) const;
   Births rebind(const LinkNews& news, Nanos since);
   void note_departure(SideId id, int interface, const LinkNews& news, Nanos since);
   void resettle(const std::vector<Hooks::Hook>& off, Nanos since);
@@ -191,13 +217,22 @@ class Watcher {
   Status last_load_;
   Nanos next_load_ = kLongAgo;
   std::map<ChainId, pb::Chain> awaiting_load_;
+  std::map<ChainId, Terms> terms_;
   std::map<SideId, WatchedSide> sides_;
   std::map<Spot, Claims> claims_;
   std::map<SideId, Nanos> unwatched_;                   // Since when that is still to be told.
   std::map<SideId, std::pair<Nanos, Error>> bypassed_;  // Until when that is trouble.
   std::vector<tap::Lapse> untold_;
   Nanos audited_through_ = kForever;
-  Nanos heard_at_ = kLongAgo;  // It knows of all changes to interfaces before this.
+  Nanos heard_at_ = kLongAgo;         // It knows of all changes to interfaces before this,
+  Nanos settled_at_ = kLongAgo;       // and has told the lapses of those before this.
+  Nanos counted_through_ = kLongAgo;  // Counts have shown that no lapse is owed before this.
+  Nanos next_count_ = kLongAgo;
+
+  Backlog backlog_;
+  Nanos step_began_at_ = kForever;
+  WatcherStats troubles_;                      // As they were then.
+  mutable Keeper keeper_{[this] { work(); }};  // It must end first.
 };
 
 }  // namespace cw::kernel

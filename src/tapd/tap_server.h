@@ -80,6 +80,8 @@ class TapServer {
             std::unique_ptr<kernel::Watcher> watcher, io::Descriptor wake, io::Descriptor alarm);
 
   Result<std::string> serve_pull(const std::string& request);
+  void tell_port_states(ChainId id, const std::function<void(Result<pb::PortStates>)>& answer,
+                        Nanos deadline);
   std::vector<std::string> addresses_in(const pb::Chain& settings) const;
   void apply(const pb::Chain& settings);
   void post(Job job);

@@ -62,7 +62,9 @@ class PortsTest : public WatcherTest {
         Netlink request(RTM_NEWLINK, 0, ifinfomsg{.ifi_index = index_of("b")});
         ASSERT_TRUE(request.add_value(IFLA_MTU, 1400 + turn % 2).send("change the MTU"));
       }
-      ASSERT_TRUE(read_link_news(news.get()).is_incomplete);
+      LinkNews heard;
+      read_link_news(news.get(), heard);
+      ASSERT_TRUE(heard.is_incomplete);
     }
     change();
     if (gap == Gap::kOverflow) return;
