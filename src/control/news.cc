@@ -188,6 +188,15 @@ pb::SyncUpdate news_for(const ClusterState& state, const pb::NodeSpec& node, uin
   return update;
 }
 
+pb::SyncUpdate SharedNews::news_for(const ClusterState& state, const pb::NodeSpec& node, uint64_t since) {
+  if (node.role() != pb::NodeSpec::LEDGER) return control::news_for(state, node, since);
+  if (std::exchange(revision_, state.revision()) != state.revision() || by_since_.size() == kMostPages)
+    forget();
+  const auto [page, is_new] = by_since_.try_emplace(since);
+  if (is_new) page->second = control::news_for(state, node, since);
+  return page->second;
+}
+
 void unpack_assignments(pb::SyncUpdate& update) {
   for (Reader in(update.assignments()); !in.done();) {
     pb::ChainRecord& record = *update.add_chains();

@@ -4,7 +4,6 @@
 #include "control/incarnation.h"
 #include "control/kept_bindings.h"
 #include "control/limits.h"
-#include "control/news.h"
 #include "control/protocol.h"
 #include "control/spec_rules.h"
 #include "raft/beat.h"
@@ -137,7 +136,7 @@ void SyncServer::on_sync(pb::SyncRequest request, SyncAnswer answer) {
 pb::SyncUpdate SyncServer::update_for(const pb::NodeSpec& node, uint64_t revision) const {
   const ClusterState* state = state_on(host_);
   if (state == nullptr || !router_.serves(node.role())) return router_.redirect(node.role());
-  pb::SyncUpdate news = news_for(*state, node, revision);
+  pb::SyncUpdate news = news_.news_for(*state, node, revision);
   if (node.role() == pb::NodeSpec::VERIFIER) change_times_.tell(news, runtime_.now());
   if (node.role() == pb::NodeSpec::LEDGER) {
     for (const std::string& name : state->ledgers()) {
@@ -145,7 +144,8 @@ pb::SyncUpdate SyncServer::update_for(const pb::NodeSpec& node, uint64_t revisio
       if (heard != nullptr && heard->room.is_short()) news.add_short_of_room(name);
     }
   }
-  return router_.is_leaving_for(*state, node.role()) && is_empty(news) ? router_.redirect(node.role()) : news;
+  if (router_.is_leaving_for(*state, node.role()) && is_empty(news)) return router_.redirect(node.role());
+  return news;
 }
 
 // A fleet's ports change hundreds of times a second, and each ledger node would be told of each by itself.
@@ -156,6 +156,7 @@ bool SyncServer::can_wait(const pb::NodeSpec& node, uint64_t revision) const {
 }
 
 void SyncServer::on_applied(const std::set<std::string>& touched) {
+  news_.forget();
   const ClusterState* state = state_on(host_);
   if (state != nullptr) change_times_.on_applied(*state, runtime_.now());
   for (const std::string& node : touched) held_.review(node);

@@ -2,6 +2,7 @@
 
 #include "control/change_times.h"
 #include "control/machine.h"
+#include "control/news.h"
 #include "control/sync_router.h"
 
 namespace cw::control {
@@ -30,6 +31,7 @@ class SyncServer {
   HeartbeatRelay relay_;
   SyncRouter router_;
   HeldSyncs held_;
+  mutable SharedNews news_;
   ChangeTimes change_times_;
   uint64_t told_everyone_at_ = 0;  // A revision.
 };

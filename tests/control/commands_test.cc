@@ -417,6 +417,21 @@ TEST_F(Commands, P8_AnExceptionStandsBesideNatButNotInAnOldLog) {
   EXPECT_EQ(run(apply({chain})).error(), "");
 }
 
+TEST_F(Commands, SharedNewsIsWhatEachNodeWouldHaveBeenTold) {
+  SharedNews shared;
+  for (uint32_t vni = 2; vni < 40; ++vni) {
+    ASSERT_EQ(run(apply({chain(fmt::format("c{}", vni), vni)})).error(), "");
+    if (vni == 9) remove_web();
+    for (uint64_t since = 0; since <= state_.revision() + 1; ++since) {
+      for (const pb::NodeSpec& spec : {node("l", pb::NodeSpec::LEDGER), node("g", pb::NodeSpec::GATEWAY),
+                                       node("new", pb::NodeSpec::LEDGER), node("t", pb::NodeSpec::TAGGER)}) {
+        ASSERT_EQ(shared.news_for(state_, spec, since).DebugString(),
+                  news_for(state_, spec, since).DebugString());
+      }
+    }
+  }
+}
+
 TEST_F(Commands, H614_AVerifierThatMovesToAnotherEdgeServerGetsNoKeyThere) {
   const auto enrol = [&](const pb::NodeSpec& spec) {
     Command command;
