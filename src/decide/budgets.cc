@@ -19,11 +19,15 @@ GapCounts::Accounts::const_iterator GapCounts::find(const Half& half) const {
   return fits ? account : left_.end();
 }
 
-bool GapCounts::pay(const Half& half) {
-  const auto account = find(half);
-  if (account == left_.end()) return can_pay(half);
-  if (--left_[account->first] == 0) left_.erase(account);
-  return true;
+uint64_t GapCounts::pay(const Half& half, uint64_t count) {
+  for (uint64_t owed = count; owed > 0;) {
+    const auto account = find(half);
+    if (account == left_.end()) return can_pay(half) ? count : count - owed;
+    const uint64_t some = std::min(owed, account->second);
+    owed -= some;
+    if ((left_[account->first] -= some) == 0) left_.erase(account);
+  }
+  return count;
 }
 
 void GapCounts::forget(Nanos time) {
@@ -62,6 +66,10 @@ bool Budgets::add(const Half& half, News news) {
   Unpaid& own = unpaid_[half.extra];
   own = {own.count + 1, std::max(own.to, half.to)};
   return is_charged && half.from > unpaid_[!half.extra].forgotten_to + (half.extra ? kLateLimit : 0);
+}
+
+void Budgets::add_paid(const Half& half, uint64_t count) {
+  for (count -= counts_.pay(half, count); count > 0; --count) add(half, News::kMatched);
 }
 
 void Budgets::forget(Nanos time) {

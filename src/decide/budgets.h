@@ -17,7 +17,8 @@ class GapCounts {
   void add(const Half& gap);
   // Both return false if it is proven that none is left for the half.
   bool can_pay(const Half& half) const { return find(half) != left_.end() || half.seen.lo <= forgotten_to_; }
-  bool pay(const Half& half);
+  bool pay(const Half& half) { return pay(half, 1) == 1; }
+  uint64_t pay(const Half& half, uint64_t count);  // For so many like it. Returns for how many it may.
 
   // Forgets what ended before `time`.
   void forget(Nanos time);
@@ -46,6 +47,8 @@ class Budgets {
   // Takes a half that the matching has not proven to be a new deed, or else only notes it.
   // Returns whether neither a count nor a half of the other kind is left for it.
   bool add(const Half& half, News news);
+  // Takes so many like it, which the matching has charged to gaps.
+  void add_paid(const Half& half, uint64_t count);
   // Forgets what ended before `time`.
   void forget(Nanos time);
   void transfer(Archive& archive);

@@ -54,6 +54,8 @@ void Counter::forget(const Gap& gap) {
 
 void Counter::add_exit_gap(const Gap& gap, Tick& tick) {
   note_gap(gap, true, gap.to, tick);
+  if (gap.from - kStallLimit > exit_gaps_.widest().until) unlogged_exits_ = parked_ever_ = 0;
+  if (gap.kind == Gap::kUnlogged) unlogged_exits_ = std::min(unlogged_exits_ + gap.count, kLastPlace);
   exit_gaps_.add(gap, tick.now);
 }
 
@@ -129,6 +131,7 @@ void Counter::credit(const std::function<void(const Copies&, Nanos)>& expect) {
 
 void Counter::credit_again() {
   for (auto& [key, copies] : classes_) copies.credited = 0;
+  parked_.credit_again();
 }
 
 void Counter::expect(const Copies& copies, Nanos by, bool is_watched, Nanos now) {
