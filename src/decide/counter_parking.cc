@@ -99,10 +99,14 @@ void Counter::shed_parked(size_t most) {
   parked_.pop(count);
 }
 
-// As expect(), but what it may then let out in the shadow is not told apart by name.
-void Counter::expect_parked(uint64_t digest, Nanos by, Nanos now) {
+// As expect(), but what it may then let out in the shadow is not told apart by name. Each checkpoint would
+// have to make a filter of a long list anew, so the names past a few go into one at once.
+void Counter::expect_parked(uint64_t digest, Nanos by, Nanos now, size_t most, const NextName& next_name) {
+  constexpr size_t kMostNamed = 4096;
   extend(opaque_until_, by + 2 * kStallLimit);
-  if (rules_.may_drop) recall_.add_unindexed(digest, by, now);
+  if (!rules_.may_drop) return;
+  if (unindexed() < kMostNamed) return recall_.add_unindexed(digest, by, now);
+  add_to_filter(digest, by + longest_hold(), forgotten_.is_open() ? 0 : room_in_filter(most), next_name);
 }
 
 void Counter::transfer_parked(Archive& archive) {

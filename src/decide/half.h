@@ -27,18 +27,19 @@ struct Half {
   Nanos from = 0;
   Nanos to = 0;
 
-  bool lone = false;         // It has no copies.
-  bool named = true;         // Its copies are all of one connection.
-  bool harmed = false;       // It would have been an entry's exit, but for its TTL or health.
-  bool near_gap = false;     // A gap's count may pay for it.
-  bool is_arrival = false;   // An extra one whose bytes are missing, here or above.
-  bool paired = false;       // It has been told together with another half, or with a clue.
-  bool may_be_late = false;  // It is extra, and may be a lost packet that a gap has made its hop forget.
-  bool is_replay = false;    // It is extra, and came out just after an identical packet that is not.
-  bool was_lost = false;     // It is extra, and a copy that its hop lost may have hidden in a stream since.
-  bool is_foreign = false;   // It is extra beside a gap, and the function above never had it.
-  bool is_echo = false;      // A link and its mirrors all have it, and another's is the one that counts.
-  uint32_t mirrored = 0;     // A bit for each of those hops.
+  bool lone = false;            // It has no copies.
+  bool named = true;            // Its copies are all of one connection.
+  bool harmed = false;          // It would have been an entry's exit, but for its TTL or health.
+  bool near_gap = false;        // A gap's count may pay for it.
+  bool is_one_of_many = false;  // And that is great, so it need not wait to be told with another half.
+  bool is_arrival = false;      // An extra one whose bytes are missing, here or above.
+  bool paired = false;          // It has been told together with another half, or with a clue.
+  bool may_be_late = false;     // It is extra, and may be a lost packet that a gap has made its hop forget.
+  bool is_replay = false;       // It is extra, and came out just after an identical packet that is not.
+  bool was_lost = false;    // It is extra, and a copy that its hop lost may have hidden in a stream since.
+  bool is_foreign = false;  // It is extra beside a gap, and the function above never had it.
+  bool is_echo = false;     // A link and its mirrors all have it, and another's is the one that counts.
+  uint32_t mirrored = 0;    // A bit for each of those hops.
   Cause cause = 0;
 
   Clue clue = kNoClue;
