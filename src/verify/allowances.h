@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <ranges>
 
 #include "decide/limits.h"
 #include "tap/log.h"
@@ -42,6 +43,18 @@ class Allowances {
   bool meet(Nanos from, Nanos until) {
     return std::any_of(ending_from(from), left_.end(),
                        [&](const auto& each) { return std::get<1>(each.first) <= until; });
+  }
+
+  // A deed that uses one up leaves a later one over in its place, and so on while they overlap. This is the
+  // earliest that a deed can have been for which one of that time is left over.
+  Nanos earliest_for(Nanos from, Nanos until) const {
+    for (const auto& [key, left] : left_ | std::views::reverse) {
+      const auto [ends, begins, sort] = key;
+      if (ends < from) break;
+      if (begins <= until && begins > kLongAgo && left == 0 && sort != kCongestion)
+        from = std::min(from, begins);
+    }
+    return from;
   }
 
  private:

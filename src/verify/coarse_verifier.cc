@@ -536,7 +536,7 @@ void CoarseVerifier::tell(const Found& found, Stray& stray) {
     add(take(missing_.pair(found.hop, deeds.time, packets)), true, false);
   }
   add(packets, false, false);
-  stray.first = std::min(stray.first, deeds.time.lo);
+  stray.first = std::min(stray.first, found.since);
   stray.last = std::max(stray.last, deeds.time.hi + (deeds.kind == Kind::kDrop ? hold_ : 0));
 }
 

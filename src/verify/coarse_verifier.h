@@ -159,6 +159,7 @@ class CoarseVerifier {
     size_t hop;
     Deeds deeds;
     int64_t congested;  // So many of them.
+    Nanos since;        // They may stand for others that a tap's count was used up for.
   };
 
   enum Sides : uint8_t { kBefore = 1, kAfter = 2, kBoth = 3 };

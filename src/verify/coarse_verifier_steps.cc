@@ -221,7 +221,9 @@ void CoarseVerifier::weigh(size_t index) {
     if (deeds.kind != Kind::kDrop) take(hop.told_injections);
     if (deeds.kind == Kind::kInject) take(hop.injections);
     const int64_t congested = deeds.kind == Kind::kDrop ? take(hop.drops) : 0;
-    if (deeds.packets > 0) found_.push_back({index, deeds, congested});
+    if (deeds.packets == 0) continue;
+    const Allowances& spent = deeds.kind == Kind::kDrop ? hop.drops : hop.injections;
+    found_.push_back({index, deeds, congested, spent.earliest_for(deeds.time.lo, deeds.time.hi)});
   }
   deeds_.clear();
 }

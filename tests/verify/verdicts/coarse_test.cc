@@ -707,6 +707,33 @@ TEST(CoarseLapses, N4781_HideNoMoreDropsThanTheyLostPackets) {
   EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop firewall>ids", 1), Pair("drop tagger>firewall", 1)));
 }
 
+// The witness misses every packet for 2.2 s. A drop early in that time takes one of its count, and shows only
+// once that has run out.
+TEST(CoarseLapses, N7051_ADropBeyondTheirCountsHasARangeThatHoldsIt) {
+  PlayedChain chain(1, {}, [](pb::Chain& settings) {
+    settings.mutable_functions(0)->mutable_witness()->add_points("in:tx");
+    settings.mutable_functions(0)->mutable_witness()->add_points("out:rx");
+  });
+  uint32_t sent = 0;
+  const auto send = [&](Nanos time) {
+    chain.send([&](uint32_t) { return PlayedChain::packet(sent++); }, 500 * kMicrosecond, time);
+  };
+  send(6 * kSecond);
+  give_up(*chain.verifier);
+  chain.misses = [] { return true; };
+  send(200 * kMillisecond);
+  const Nanos dropped_at = chain.tap(0).wall();
+  chain.play = [dropped = sent](size_t hop, const Datagram& datagram) {
+    return hop == 0 && PlayedChain::serial(datagram) == dropped;
+  };
+  send(2 * kSecond);
+  chain.misses = [] { return false; };
+  send(14 * kSecond);
+  ASSERT_THAT(chain.findings(), ElementsAre(Pair("drop tagger>firewall", 1)));
+  const auto told = std::ranges::find(chain.saved().verdicts, Outcome::kTampered, &Verdict::outcome);
+  EXPECT_LE(told->first_time, dropped_at);
+}
+
 // The witness misses 3 packets at 11 s, or is blind then. The link above drops one every 250 ms from 6 s to
 // 14 s.
 TEST(CoarseLapses, N4150_ExcuseOnlyTheirOwnTimeAndCount) {
