@@ -10,8 +10,9 @@
 namespace cw::decide {
 
 bool Counter::may_park(size_t entering, const Tick& tick) const {
+  constexpr size_t kTicksForMany = 4;  // A slower chain can afford to be counted.
   return kind_ != Hop::kFunction && unlogged_exits_ > std::max(parked_ever_, tick.many) &&
-         std::cmp_greater(inside_ + parked_.size() + entering, tick.many);
+         (!parked_.empty() || std::cmp_greater(entering * kTicksForMany, tick.many));
 }
 
 std::optional<Cause> Counter::cause_to_park(const Sighting& entry, Source source) const {

@@ -104,14 +104,17 @@ class ShedWitness : public testing::Test {
   ShedLogs logs{2, 2, {{kSecond, 6 * kSecond}}};
 };
 
-TEST_F(ShedWitness, N7050_ItsPacketsLeaveTheOtherLinksRoom) {
+TEST_F(ShedWitness, N7050_ItsPacketsLeaveTheLaterLinksRoom) {
+  logs = {2, 1, {{kSecond, 6 * kSecond}}};
   std::set<Nanos> dropped;
   for (Nanos time = 4 * kSecond + 45 * kMillisecond; time < 5 * kSecond; time += 2 * kTick) {
     dropped.insert(time);
-    logs.pass(mix(time), time, 0, 1);
+    logs.pass(mix(time), time, 0, kLink + 3);
   }
   send_all_but(dropped);
-  EXPECT_THAT(logs.decide({.inside = 10'000}, kEnd).deeds, ElementsAre(Pair(Pair(Kind::kDrop, 0), 10)));
+  EXPECT_THAT(logs.decide({.inside = 10'000}, kEnd).deeds,
+              ElementsAre(Pair(Pair(Kind::kDrop, kLink + 2), 10)));
+  EXPECT_THAT(logs.decide({.inside = 10'000, .many = kPlain.many}, kEnd).deeds, IsEmpty());
 }
 
 TEST_F(ShedWitness, ItsPacketsHoldUpNoVerdictAndTakeLittleMemory) {
