@@ -22,6 +22,6 @@ It takes taps in one process, a server with no idle core, and junk of under twic
 **Fix.** No tap hears of another's shedding. The board that a process's taps shared is gone, and so are the verifier's orders, which kept a tap shedding for up to 2 s after its own trouble.
 A rule that asked for nearly all the other tap's packets would only have narrowed the hole: junk at a third tap can take the cores.
 
-**Cost.** A verifier now often gets packets that only some points have logged, and a tap that has time logs chains that get no verdict.
+**Cost.** A verifier now often gets packets that only some points have logged, and a tap that has time logs chains that get no verdict. [Parking](../packets-that-some-taps-log.md) mends most of the first.
 
 **Tests.** `TapsOfAChain.N5250_*` and `ShedChain.N5250_*`. `TapsOfAChain.N5250_JunkBlindsNoTapThatKeepsUpOnASharedCore` is the case above, and failed before.

@@ -1,0 +1,3 @@
+# Packets that only some taps log
+
+To be written.
