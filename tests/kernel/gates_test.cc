@@ -629,6 +629,29 @@ TEST_P(HarmedGatesTest, N6550_NoCpuWaitsLongForAFrameThatABrokenDeviceHasLost) {
   }
 }
 
+// The process has not heard of it when the second packet needs that queue.
+TEST_P(HarmedGatesTest, ABrokenParkingQueueCostsNoPacketAndIsReplaced) {
+  if (CPU_COUNT(&all_cpus) < 2) GTEST_SKIP() << "it needs two CPUs";
+  is_harmed = true;
+  std::vector<std::string> breaks{"ip link delete dev cwhpark0", "ip link set dev cwhpark0 down"};
+  if (point().direction == Point::Direction::kRx)
+    breaks.insert(breaks.end(), {"ip link set dev cwhout0 down", "tc qdisc delete dev cwhout0 clsact"});
+  for (const std::string& harm : breaks) {
+    SCOPED_TRACE(harm);
+    watcher.reset();
+    start({{1, kLong}});
+    const unsigned broken = if_nametoindex("cwhpark0");
+    OwnNetwork::run(harm);
+    send_until_one_waits();
+    move_to(other_cpu());
+    send();
+    ASSERT_NO_FATAL_FAILURE(wait_until([&] { return read_at.size() == sent; }));
+    watcher->drain(sink);
+    EXPECT_EQ(watcher->stats().trouble, "");
+    EXPECT_NE(if_nametoindex("cwhpark0"), broken);
+  }
+}
+
 TEST_P(HarmedGatesTest, N1803_FramesAreHeldAfterUdevHasGivenTheHubAnAddress) {
   start({{1, kShut}});
   const unsigned hub = if_nametoindex("cwhub0");

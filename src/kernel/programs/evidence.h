@@ -94,8 +94,8 @@ extern "C" __attribute__((noinline)) int is_running(__u32 device) {
 
 // Whether its frames, and the fence behind them, still have a way.
 CW_INLINE bool has_its_devices(__u32 queue) {
-  return is_running(device_of(queue)) != 0 && is_running(kHubDevice) != 0 &&
-         is_running(device_of(queue_number(true, 0))) != 0;
+  return is_running(device_of(queue)) != 0 && (is_for_tx(queue) || is_running(outlet_of(queue)) != 0) &&
+         is_running(kHubDevice) != 0 && is_running(device_of(queue_number(true, 0))) != 0;
 }
 
 }  // namespace cw::kernel

@@ -43,7 +43,7 @@ extern "C" __attribute__((noinline)) int add_barrier(__sk_buff* frame, __u32 num
                                                      __u32 ticket) {
   HoldState* state = hold_state();
   Queue* queue = queue_at(number);
-  if (state == nullptr || queue == nullptr) return 0;
+  if (state == nullptr || queue == nullptr || !has_its_devices(number)) return 0;
   const Cpu& cpu = own_cpu(*state);
   const __u32 made = current(cpu.barriers);
   const __u32 in = current(queue->in);
