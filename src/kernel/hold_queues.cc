@@ -434,7 +434,8 @@ bool HoldQueues::are_in(const LinkNews& news) const {
 
 bool HoldQueues::work() const {
   for (uint32_t index = 0; index < outlets_.size(); ++index) {
-    if (TcFilter{outlets_[index], Direction::kTx, 1, kSortingPriority}.program() == 0 ||
+    if (!is_up(outlets_[index]) ||
+        TcFilter{outlets_[index], Direction::kTx, 1, kSortingPriority}.program() == 0 ||
         filter_for_queue(hub_, parking_number(false, index)).program() == 0)
       return false;
   }

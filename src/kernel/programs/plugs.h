@@ -139,10 +139,11 @@ static long shrink([[maybe_unused]] __u32 index, Shrinking* shrinking) {
   return !pop_tag(shrinking->seed, is_last ? kNobodysType : kVlanType) || is_last ? 1 : 0;
 }
 
-// Turns a seed into a parking queue's plug. It keeps no tag, which the queue would put into its bytes.
+// Turns a seed into a parking queue's plug. It keeps no tag, which the queue would put into its bytes, and
+// is not merged, since the queue might drop that unseen.
 extern "C" __attribute__((noinline)) int use_barrier_seed(__sk_buff* seed) {
   HoldState* state = hold_state();
-  if (state == nullptr || trim(seed) == 0 || !add_tags(seed)) return 0;
+  if (state == nullptr || trim(seed) == 0 || seed->gso_size != 0 || !add_tags(seed)) return 0;
   Label label = label_of(seed, *state);
   Shrinking shrinking{seed, longest_plug(label.amount != kNoQueue ? 1 : 0)};
   call(BPF_FUNC_loop, kFillerSize / 4, shrink, &shrinking, 0);
