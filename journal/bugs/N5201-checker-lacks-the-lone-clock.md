@@ -1,6 +1,6 @@
 # N5201: About one simulated seed in 1,000 fails with `finding_missing`, since the checker does not know N3381's limit.
 
-Status: open
+Status: fixed
 Class: TEST
 
 **Found by.** A developer (a model), while fixing [N4663](N4663-one-machine-bears-itself-out.md).
@@ -11,4 +11,7 @@ Seed 47 passes now that followers ask a new leader the time at once, but that mo
 
 **Cause.** The checker excuses a missed deed only near a tap's own trouble. It would have to know which taps had restarted, and that the ledger's leader had too.
 
-**Test.** None, since each change of the nodes' calls moves the seed.
+**Fix.** [N6300](N6300-doubted-backlog-outlasts-the-audit.md) taught it the taps. That knew only each tap's last restart, and did not ask about the ledger.
+It now knows every restart, and wants a claim within the gap for which the ledger gave no checkpoint's age. Only verdicts that were saved after that claim may plead it. The gap's end is still the product's own word, up to the calm's start.
+
+**Test.** None of its own, since each change of the nodes' calls moves the seed. No seed of [the sweep](../a-hundred-thousand-seeds.md) failed so.

@@ -1,6 +1,6 @@
 # N6502: A simulated seed fails with `block_skipped_or_misnumbered`, since the checker goes by the dates of a record that has `dates_unknown`.
 
-Status: open
+Status: fixed
 Class: TEST
 
 **Found by.** A developer (a model), in 1 of 1,500 fresh seeds. It is `simulate --seed 4088684013000899` on 81248cbb.
@@ -9,6 +9,7 @@ Class: TEST
 Its open-ended record is in the right place in the list, but is dated 4.5 to 6.1 s and has `dates_unknown`.
 
 **Cause.** Such a record stands for the rest of its log, whatever its times say ([N851](N851-all-clocks-back-shrinks-record.md)). `BlockMap::written_off` looks only at the times.
-It should take the record to reach from its log's last block to the next log's first. That loosens a checker, so it wants a second model, and was not done.
 
-**Test.** None, since each change of the nodes' calls moves the seed.
+**Fix.** The audit takes such a record to reach from the blocks before it to the first block after it, and never past the tagger's last new log. Other records still go by their times.
+
+**Test.** `DroppedTwin.N6502_*` has both sides. The seed has since moved, and was not played.

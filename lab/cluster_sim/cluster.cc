@@ -218,7 +218,7 @@ std::shared_ptr<void> Cluster::boot_tap(Node& node, const node::Membership& memb
     chains_[packet::read_vxlan(sent.datagram).value() - 1].path.on_sent(process, sent);
   };
   const auto on_chain = [this, &node](const pb::Chain& chain) {
-    if (!node.handed_over) chains_[chain.id() - 1].path.note_new_log();
+    if (!node.handed_over) chains_[chain.id() - 1].path.note_new_log(*node.process);
     if (node.spec.role() == Role::TAGGER) chains_[chain.id() - 1].path.set_key(chain.key());
     for (const pb::Function& function : chain.functions()) {
       if (function.witness().node() == node.spec.name())

@@ -30,6 +30,7 @@ class Cluster {
     lab::SimPath path;
     pb::ChainSpec spec;  // As it began.
     bool may_lose_a_function = false;
+    Nanos lost_a_function_at = kForever;  // When that was first asked for, on the history's clock.
   };
 
   explicit Cluster(uint64_t seed, const Options& options = {.tries_carriers = false, .own_dice = false});

@@ -263,7 +263,7 @@ void Nemesis::move_chain() {
 }
 
 void Nemesis::change_settings() {
-  const Cluster::Chain& chain = dice_.pick(cluster_.chains());
+  Cluster::Chain& chain = cluster_.chains()[dice_.below(cluster_.chains().size())];
   pb::ControlCommand command;
   if (dice_.chance(0.4)) {
     command.mutable_rotate_key()->set_name(chain.spec.name());
@@ -274,8 +274,10 @@ void Nemesis::change_settings() {
   spec.set_flows(static_cast<pb::FlowPolicy>(dice_.below(pb::FlowPolicy_ARRAYSIZE)));
   if (cluster_.options().tries_carriers)
     spec.set_carries(static_cast<pb::Carries>(dice_.below(pb::Carries_ARRAYSIZE)));
-  if (chain.may_lose_a_function && dice_.chance(0.7))
+  if (chain.may_lose_a_function && dice_.chance(0.7)) {
     spec.mutable_functions()->DeleteSubrange(static_cast<int>(dice_.below(spec.functions_size())), 1);
+    chain.lost_a_function_at = std::min(chain.lost_a_function_at, chain.path.now());
+  }
   cluster_.submit(command);
   std::vector<std::string> functions;
   for (const pb::FunctionSpec& function : spec.functions()) functions.push_back(function.name());

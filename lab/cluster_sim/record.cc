@@ -7,21 +7,30 @@
 namespace cw::cluster_sim {
 namespace {
 
+using Blindness = lab::History::Blindness;
+
 // Ages are whole milliseconds, and are measured on clocks that drift.
 constexpr Nanos kAgeError = 25 * kMillisecond;
 
-// With one clock left, a new owner cannot rule out a standstill until it has read the taps (N3381). This is
-// the end of the last gap in which all taps but one did restart, each being on a machine of its own.
-Nanos doubted_until(const lab::History& history, size_t taps, const std::vector<Verdict>& verdicts) {
-  Nanos until = kLongAgo;
+// With one clock left, a new owner cannot rule out a standstill until it has read the taps (N3381). That
+// takes a claim for which the ledger could not date the checkpoint, and a gap in which all taps but one did
+// restart, each being on a machine of its own.
+std::vector<Blindness> lone_clocks(const lab::History& history, size_t taps,
+                                   const std::vector<Verdict>& verdicts,
+                                   std::span<const Nanos> undated_claims) {
+  std::vector<Blindness> all;
   for (const Verdict& gap : verdicts) {
     if (gap.flow != kStrayFlow || gap.reason != Reason::kTapBlind) continue;
-    const size_t restarted = std::ranges::count_if(history.blind_until, [&](const auto& tap) {
-      return gap.first_time < tap.second && tap.second <= gap.last_time;
-    });
-    if (restarted + 1 >= taps) until = std::max(until, gap.last_time);
+    const auto is_in_gap = [&](Nanos time) { return gap.first_time < time && time <= gap.last_time; };
+    std::set<size_t> restarted;
+    for (const Blindness& each : history.blindness) {
+      if (each.is_restart && is_in_gap(each.to)) restarted.insert(each.place);
+    }
+    const auto claim = std::ranges::find_if(undated_claims, is_in_gap);
+    if (restarted.size() + 1 >= taps && claim != undated_claims.end())
+      all.push_back({.from = *claim, .to = gap.last_time});
   }
-  return until;
+  return all;
 }
 
 }  // namespace
@@ -67,9 +76,9 @@ void Record::check(const Calm& calm) {
   const lab::MemoryLedger::Chain steady = without_wall_steps();
   lab::History history = chain_.path.history();
   // A tap that has left the path may hold packets that no log shows, for as long as it does not answer.
-  if (chain_.may_lose_a_function) history.last_blindness = std::max(history.last_blindness, calm.from);
-  const Nanos doubted = doubted_until(history, chain_.path.places(), steady.verdicts);
-  history.last_blindness = std::max(history.last_blindness, std::min(doubted, calm.from));
+  history.blindness.push_back({.from = chain_.lost_a_function_at, .to = calm.from});
+  for (const Blindness& doubt : lone_clocks(history, chain_.path.places(), steady.verdicts, undated_claims_))
+    history.blindness.push_back({.from = doubt.from, .to = std::min(doubt.to, calm.from)});
   const lab::Audit audit = lab::audit(history, steady);
   for (const std::string& wrong : audit.wrong) report_.violate("{}: {}", name(), wrong);
   for (const std::string_view kind : audit.kinds_of_wrong) report_.kinds.emplace(kind);

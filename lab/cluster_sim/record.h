@@ -20,6 +20,9 @@ class Record {
   // among them.
   void vouch(uint64_t seen, Nanos age);
 
+  // A verifier has claimed the chain, and the ledger could not say how old its checkpoint is.
+  void note_undated_claim() { undated_claims_.push_back(now()); }
+
   // The time after the faults.
   struct Calm {
     Nanos from;         // A time that now() gave.
@@ -48,6 +51,7 @@ class Record {
   lab::MemoryLedger::Chain shown_;
   std::vector<Nanos> taggers_dates_;  // When each was shown, with the steps of that clock.
   std::vector<Claim> claims_;
+  std::vector<Nanos> undated_claims_;
 };
 
 // Wall clocks step by whole numbers of these, so that a time in a verdict can be put back.

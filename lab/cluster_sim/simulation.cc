@@ -35,6 +35,7 @@ class Simulation {
     for (const Cluster::Chain& chain : cluster_.chains())
       all.push_back(&records_.emplace_back(chain, report_));
     all_ = all;
+    writes_.on_undated_claim = [this](ChainId chain) { records_.at(chain - 1).note_undated_claim(); };
     readers_.emplace_back(cluster_, report_, Reader::Way::kStream, all);
     readers_.emplace_back(cluster_, report_, Reader::Way::kStream, std::vector{world_.dice().pick(all)});
     readers_.emplace_back(cluster_, report_, Reader::Way::kPages, std::vector{world_.dice().pick(all)});

@@ -30,6 +30,7 @@ void WriteWatch::take(uint64_t owner, const pb::LedgerCommand::Write& write,
   if (epoch.owner != owner) report_.violate("chain {}: two verifiers were let into one epoch", chain);
   if (write.has_claim()) {
     epoch.begin = std::min(epoch.begin, answer.next_sequence());
+    if (!answer.has_checkpoint_age()) on_undated_claim(chain);
     return;
   }
   uint64_t end = write.append().first_sequence();

@@ -14,6 +14,8 @@ class WriteWatch {
 
   void check();
 
+  std::function<void(ChainId)> on_undated_claim = [](ChainId) {};  // Its answer had no checkpoint's age.
+
  private:
   struct Epoch {
     uint64_t owner = 0;  // 0 if the claim's answer was never given.

@@ -123,16 +123,18 @@ class Auditor {
   }
 
   auto all_blocks() const { return std::views::iota(size_t{0}, verdicts_.size()); }
-  bool may_have_been_blind(Nanos time) const {
-    return time <= history_.last_blindness_at(0, SIZE_MAX) + kLongestWait;
+
+  // These go by the blindness that came before that block's verdict was saved.
+  bool may_have_been_blind(Nanos time, size_t block) const {
+    return time <= history_.last_blindness_at(0, SIZE_MAX, saved_at_[block]) + kLongestWait;
   }
-  bool may_have_been_blind(const Act& beside, Nanos time) const {
-    return time <= history_.last_blindness_at(beside.from, beside.to) + kLongestWait;
+  bool may_have_been_blind(const Act& beside, Nanos time, size_t block) const {
+    return time <= history_.last_blindness_at(beside.from, beside.to, saved_at_[block]) + kLongestWait;
   }
 
   // Whether an extra packet may be one that was sent while a tap was blind.
-  bool may_be_from_blindness(const Act& injection) const {
-    Nanos sent_on = history_.last_blindness_at(injection.from, injection.to);
+  bool may_be_from_blindness(const Act& injection, size_t block) const {
+    Nanos sent_on = history_.last_blindness_at(injection.from, injection.to, saved_at_[block]);
     for (const auto& [place, from, to] : history_.pauses) {
       if (place <= injection.to && from <= std::min(sent_on + kLongestWait, injection.time + kVerifierSlack))
         sent_on = std::max(sent_on, to);
@@ -177,18 +179,23 @@ class Auditor {
     // An extra packet looks like one that waited in a paused tap. A modified or rerouted one is missing too,
     // which only a copy can hide.
     const bool only_extra = injected || (act.kind != Kind::kDrop && copies_.of(act.packet).packets > 1);
-    const bool blind =
-        (only_extra && may_be_from_blindness(act)) || (!injected && may_have_been_blind(act, began));
-    if ((blind && blindness_is_told(act)) || stream_met_trouble(act, only_extra)) return true;
+    const auto was_blind = [&](size_t block) {
+      return (only_extra && may_be_from_blindness(act, block)) ||
+             (!injected && may_have_been_blind(act, began, block));
+    };
+    if (blindness_is_told(act, was_blind) || stream_met_trouble(act, only_extra)) return true;
     if (!injected)
       return history_.packets[act.packet].lost_by_tap || history_.packets[act.packet].unlogged ||
              spend_allowance(act);
-    return (may_have_been_blind(act, began) || act.unlogged || spend_allowance(act)) && count_as_stray(act);
+    if (count_as_stray(act, [&](size_t block) { return may_have_been_blind(act, began, block); }))
+      return true;
+    return (act.unlogged || spend_allowance(act)) && count_as_stray(act, [](size_t) { return true; });
   }
 
-  bool blindness_is_told(const Act& act) const {
+  // Whether a block near it pleads a blindness that `was_blind` allows that block.
+  bool blindness_is_told(const Act& act, const std::function<bool(size_t)>& was_blind) const {
     return std::ranges::any_of(all_blocks(), [&](size_t block) {
-      return pleads_blindness(verdicts_[block]) && blocks_.near(act, block, kLongestWait);
+      return pleads_blindness(verdicts_[block]) && blocks_.near(act, block, kLongestWait) && was_blind(block);
     });
   }
 
@@ -202,9 +209,10 @@ class Auditor {
       const History::Packet& packet = history_.packets[copy];
       act.time = packet.last_seen;
       if (!as_extra)
-        return spend_allowance(act) || (may_have_been_blind(act, act.time) && blindness_is_told(act));
+        return spend_allowance(act) ||
+               blindness_is_told(act, [&](size_t told) { return may_have_been_blind(act, act.time, told); });
       return packet.unlogged || (copy != act.packet && follows_unlogged(act)) ||
-             (may_be_from_blindness(act) && blindness_is_told(act));
+             blindness_is_told(act, [&](size_t told) { return may_be_from_blindness(act, told); });
     };
     return std::ranges::any_of(as_extra ? copies_.stream_before(act.packet, act.to) : until_overdue(act),
                                met_trouble);
@@ -264,9 +272,10 @@ class Auditor {
   }
 
   // A stray verdict that counts more packets than it names stands for that many unproven ones.
-  bool count_as_stray(const Act& act) {
+  bool count_as_stray(const Act& act, const std::function<bool(size_t)>& may_stand_for_it) {
     for (const size_t block : all_blocks()) {
-      if (unnamed_[block] <= 0 || !blocks_.near(act, block, kLongestWait)) continue;
+      if (unnamed_[block] <= 0 || !blocks_.near(act, block, kLongestWait) || !may_stand_for_it(block))
+        continue;
       --unnamed_[block];
       return true;
     }
@@ -341,8 +350,8 @@ class Auditor {
   }
 
   // Copies that a gap or its shadow has touched cannot be counted until they pause.
-  bool met_trouble(const CopyGroup& copies, const History::Packet& packet) const {
-    return may_have_been_blind(copies.first) ||
+  bool met_trouble(const CopyGroup& copies, const History::Packet& packet, size_t block) const {
+    return may_have_been_blind(copies.first, block) ||
            std::ranges::any_of(history_.allowances, [&](const History::Allowance& lapse) {
              return lapse.from <= packet.last_seen + kVerifierSlack &&
                     copies.first <= end_of(lapse) + kLongestWait;
@@ -383,7 +392,7 @@ class Auditor {
       if (reason == Reason::kIdenticalCopies && may_be_a_harmed_lookalike(packet)) return true;
       const bool has_copies = group.packets > 1 || group.extra > 0;
       return reason == Reason::kIdenticalCopies && has_copies &&
-             (group.harmed || group.stream || met_trouble(group, packet) ||
+             (group.harmed || group.stream || met_trouble(group, packet, block) ||
               (group.blocked && may_have_lost(group)));
     });
   }

@@ -9,6 +9,7 @@
 
 #include "base/text.h"
 #include "base/verdict_text.h"
+#include "tap/log.h"
 
 namespace cw::lab {
 namespace {
@@ -52,6 +53,7 @@ void BlockMap::index_flows() {
     if (!connection && may_skip && verdict.flow >= kFirstOwnFlow) connection = connection_of(verdict);
     if (verdict.open_ended) {
       open_ended_.push_back(block);
+      written_off_.push_back(span_of(block));
     } else if (verdict.flow != kStrayFlow) {
       (connection ? own_[*connection] : pooled_).push_back(block);
     }
@@ -116,9 +118,26 @@ size_t BlockMap::find_own(const History::Packet& packet) const {
 }
 
 bool BlockMap::written_off(Nanos time) const {
-  return std::ranges::any_of(open_ended_, [&](size_t block) {
-    return verdicts_[block].first_time - kRounding <= time && time <= verdicts_[block].last_time + kRounding;
+  return std::ranges::any_of(written_off_, [&](const auto& span) {
+    return span.first - kRounding <= time && time <= span.second + kRounding;
   });
+}
+
+// One whose dates are unknown stands for the rest of its log, and for the logs that were lost whole after it
+// (N851). That is from the log's last block to the next log's first, and never past the tagger's last new
+// log.
+std::pair<Nanos, Nanos> BlockMap::span_of(size_t record) const {
+  const Verdict& told = verdicts_[record];
+  if (!told.dates_unknown) return {told.first_time, told.last_time};
+  Nanos from = kLongAgo;
+  Nanos until = history_.last_blindness_at(0, 0, kForever);
+  for (size_t block = 0; block < verdicts_.size(); ++block) {
+    const Verdict& other = verdicts_[block];
+    if (other.flow == kStrayFlow || other.open_ended) continue;
+    if (block < record) from = std::max(from, other.last_time - tap::kMaxBlockTime);
+    if (block > record) until = std::min(until, other.first_time - 2 * kRounding);
+  }
+  return {std::min(told.first_time, from), std::max(told.last_time, until)};
 }
 
 std::string BlockMap::nearest_record(Nanos time) const {

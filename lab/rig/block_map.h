@@ -28,6 +28,7 @@ class BlockMap {
 
  private:
   void index_flows();
+  std::pair<Nanos, Nanos> span_of(size_t record) const;
   std::set<Connection> connections_that_fit(const Verdict& verdict) const;
   std::optional<Connection> connection_of(const Verdict& verdict) const;
   size_t find(const std::vector<size_t>& blocks, Nanos time) const;
@@ -45,6 +46,7 @@ class BlockMap {
   std::multimap<Tag, Connection> tags_;
   std::vector<size_t> pooled_;
   std::vector<size_t> open_ended_;
+  std::vector<std::pair<Nanos, Nanos>> written_off_;  // The time that each of those stands for.
 };
 
 }  // namespace cw::lab

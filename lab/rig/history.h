@@ -65,17 +65,27 @@ struct History {
   std::map<Connection, Connection> sent_as;  // By their names behind a NAT. Acts have the tagger's names.
   uint64_t policy_sends = 0;
 
-  // No tap was blind after this. Nothing bounds how far back it was, since a verifier may have to read again.
-  Nanos last_blindness = kLongAgo;
-  std::map<size_t, Nanos> blind_until;  // But for the taps at these places.
+  // A tap lost some of its log, or began a new one, within this time. That may cost a verifier all that it
+  // has yet to read, so it reaches back to any deed whose verdict had not been saved by then.
+  struct Blindness {
+    static constexpr size_t kEveryPlace = SIZE_MAX;
 
-  // Of the taps at these places and between them.
-  Nanos last_blindness_at(size_t from, size_t to) const {
-    Nanos last = last_blindness;
-    for (const auto& [place, until] : blind_until) {
-      if (place >= from && place <= to) last = std::max(last, until);
+    size_t place = kEveryPlace;
+    Nanos from = kLongAgo;
+    Nanos to = 0;
+    bool is_restart = false;
+  };
+  std::vector<Blindness> blindness;
+
+  // Of the taps at these places and between them, as far as a verdict that was saved then can plead it.
+  Nanos last_blindness_at(size_t first, size_t last, Nanos saved) const {
+    Nanos until = kLongAgo;
+    for (const Blindness& each : blindness) {
+      const bool is_there =
+          each.place == Blindness::kEveryPlace || (each.place >= first && each.place <= last);
+      if (is_there && each.from <= saved) until = std::max(until, each.to);
     }
-    return last;
+    return until;
   }
 
   // A packet from a blind time may wait in a paused tap, and turn up behind it afterwards.

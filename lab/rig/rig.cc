@@ -111,7 +111,7 @@ void Rig::change_key(Nanos spread) {
   for (size_t place = 0; place < path().places(); ++place) {
     tap(place).after(soon(), [this, place, &chain] {
       tap(place).program<SimTap>()->set_chain(chain);
-      path().note_new_log();
+      path().note_new_log(tap(place));
     });
   }
   verifier_->after(soon(), [this] { verifier_->program<SimVerifier>()->assign(chains_[0].record); });

@@ -81,9 +81,9 @@ class SimPath {
   // Call it when the tagger takes a key other than the rig's first, since the key decides whose tags collide.
   void set_key(const std::string& key) { digester_ = packet::Digester(*Key::from_bytes(key)); }
 
-  // Call it when any tap takes the chain's settings, since it then begins a new log.
   void note_pause(const sim::Process& process, Nanos time);
-  void note_new_log() { history_.last_blindness = now(); }
+  // Call it when any tap takes the chain's settings, since it then begins a new log.
+  void note_new_log(const sim::Process& process);
 
   // The taps' sockets are shared with this chain, so each one's overflows excuse the other's losses.
   void add_neighbour(SimPath& neighbour) { neighbours_.push_back(&neighbour); }
@@ -130,6 +130,8 @@ class SimPath {
     size_t unread = 0;                                             // In a paused passive tap's ring.
     bool is_tied = false;
     Nanos normalizes_until = kLongAgo;  // On the world's clock.
+    uint64_t evictions = 0;
+    Nanos looked_at = kLongAgo;  // It was up then, and had had so many.
   };
 
   // From one place to a later one: the next, unless a function has been taken out.
@@ -140,6 +142,8 @@ class SimPath {
 
   bool passive(size_t place) const { return settings_.passive && place > 0; }
 
+  std::optional<History::Blindness> unnoted_blindness(size_t place) const;
+  void look_at_log(size_t place);
   void send_again(const Offer& offer, uint32_t serial, Nanos after);
   void leave_tap(size_t place, tap::Side side, size_t next_place, Flight flight);
   void enter_link(Leg leg, Flight flight);

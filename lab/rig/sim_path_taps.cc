@@ -18,12 +18,24 @@ constexpr uint64_t kFloodPackets = 10'000;
 
 }  // namespace
 
+std::optional<History::Blindness> SimPath::unnoted_blindness(size_t place) const {
+  SimTap* program = tap(place).program<SimTap>();
+  if (program != nullptr && program->tap().stats().evictions <= taps_[place].evictions) return std::nullopt;
+  return History::Blindness{place, taps_[place].looked_at, program != nullptr ? now() : kForever / 2};
+}
+
+void SimPath::look_at_log(size_t place) {
+  SimTap* program = tap(place).program<SimTap>();
+  if (program == nullptr) return;
+  if (const auto overrun = unnoted_blindness(place)) history_.blindness.push_back(*overrun);
+  taps_[place].evictions = program->tap().stats().evictions;
+  taps_[place].looked_at = now();
+}
+
 History SimPath::history() const {
   History history = history_;
-  for (const Place& place : taps_) {
-    SimTap* program = place.process->program<SimTap>();
-    if (program == nullptr || program->tap().stats().evictions > 0)
-      history.blind_until[&place - taps_.data()] = kForever / 2;
+  for (size_t place = 0; place < taps_.size(); ++place) {
+    if (const auto blindness = unnoted_blindness(place)) history.blindness.push_back(*blindness);
   }
   return history;
 }
@@ -32,7 +44,14 @@ void SimPath::on_start(const sim::Process& process) {
   const auto place = std::ranges::find(taps_, &process, &Place::process);
   if (place == taps_.end()) return;
   place->inside.clear();
-  history_.blind_until[place - taps_.begin()] = now();
+  place->evictions = 0;
+  history_.blindness.push_back({static_cast<size_t>(place - taps_.begin()), place->looked_at, now(), true});
+}
+
+void SimPath::note_new_log(const sim::Process& process) {
+  const auto place = std::ranges::find(taps_, &process, &Place::process);
+  if (place != taps_.end())
+    history_.blindness.push_back({static_cast<size_t>(place - taps_.begin()), now(), now()});
 }
 
 void SimPath::note_pause(const sim::Process& process, Nanos time) {
@@ -43,6 +62,7 @@ void SimPath::note_pause(const sim::Process& process, Nanos time) {
 
 // A packet counts as lost by the tap until it comes out.
 void SimPath::enter_tap(size_t place, Side side, Flight flight) {
+  look_at_log(place);
   if (flight.packet != Flight::kForeign) {
     history_.packets[flight.packet].lost_by_tap = true;
     history_.packets[flight.packet].last_seen = now();

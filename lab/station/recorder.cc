@@ -23,7 +23,8 @@ Flight* Recorder::by_fingerprint(Stage stage, uint32_t print) {
   return nullptr;
 }
 
-// The kernel carries a packet from one stage to the next, and a CPU that stalls keeps it meanwhile.
+// The kernel carries a packet from one stage to the next, and a CPU that stalls keeps it meanwhile. The time
+// that it spends in an inline tap is no slip, and must never read as a drop.
 void Recorder::note_transit(const Flight& flight, Stages where, Nanos arrived) {
   const uint32_t stay_us = flight.stay_us.get();
   if (stay_us == Flight::kStillThere || arrived - flight.seen.get() - stay_us * kMicrosecond <= kLongTransit)
@@ -38,7 +39,8 @@ Flight* Recorder::follow(Stage stage, Bytes frame, Nanos time) {
   if (flight == nullptr || flight->ended.get()) return nullptr;
   const Stage before = flight->stage.get();  // NOLINT(bugprone-signed-char-misuse): it is a number.
   if (before >= stage || (before == kAtSource && stage > 0)) return nullptr;
-  if (before != kAtSource && !spread_) note_transit(*flight, stages_between(before, stage), time);
+  if (before != kAtSource && !spread_ && taps_only_watch_)
+    note_transit(*flight, stages_between(before, stage), time);
   flight->seen.set(time);
   flight->stay_us.set(Flight::kStillThere);
   flight->stage.set(static_cast<int8_t>(stage));

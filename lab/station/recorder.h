@@ -24,7 +24,8 @@ class Recorder {
   using Inquest = std::function<std::optional<Stages>(const Flight&)>;
 
   // Frames that are not `stamped` with their serial number are known by their fingerprints.
-  Recorder(bool stamped, Stage sink, bool spread = false) : stamped_(stamped), spread_(spread), sink_(sink) {}
+  Recorder(bool stamped, Stage sink, bool spread = false, bool taps_only_watch = false)
+      : stamped_(stamped), spread_(spread), taps_only_watch_(taps_only_watch), sink_(sink) {}
 
   uint32_t next_serial() const { return flights_.next_serial(); }
   Flight& sent(Bytes frame, uint64_t connection, bool last, Nanos now);
@@ -71,6 +72,7 @@ class Recorder {
 
   bool stamped_;
   bool spread_;  // Other machines play part of the path.
+  bool taps_only_watch_;
   Stage sink_;
   Flights flights_;
   alignas(64) std::mutex mutex_;  // Guards the rest, which stamped packets need only at the first link.

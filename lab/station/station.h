@@ -53,7 +53,8 @@ struct StationSettings {
   uint64_t seed = 0;
   Nanos start = 0;  // The sources send from here to `stop`.
   Nanos stop = kForever;
-  double repeats = 0;  // The share of made-up packets that a Repeater takes up.
+  double repeats = 0;            // The share of made-up packets that a Repeater takes up.
+  bool taps_only_watch = false;  // Those after the tagger are in the kernel, and so hold no packet.
 };
 
 // Plays all the sources, links, functions and sinks of one server, which its chains share. It does no I/O.
@@ -121,7 +122,7 @@ class Station {
     Chain(Route from, Station& station)
         : route(std::move(from)),
           station(station),
-          recorder(!route.recording, station.sink_, route.spread),
+          recorder(!route.recording, station.sink_, route.spread, station.settings_.taps_only_watch),
           mix(route.home && !route.recording ? route.rate : 0, route.seed, route.shares) {}
 
     bool takes(Stage stage, Bytes datagram) const;

@@ -28,6 +28,7 @@ class Loop final : public Station::Outlet {
   bool stalls_in_sending = false;  // It has read its clock by then, and has yet to send.
   Nanos tick = kFineTick;          // Of every stage but the last link.
   Nanos transit = 0;               // How long what is sent to the sink in the second second is on its way.
+  bool taps_only_watch = true;
 
   Nanos now = 0;
   Stages away;  // Another station plays these stages.
@@ -43,7 +44,7 @@ class Loop final : public Station::Outlet {
     visit.stages = away;
     PathSettings path = reference_path(conditions);
     for (LinkSettings& link : path.links) link.delay += 3 * tick;
-    Station station({path, tamper, {route}, 1, 0, 2 * kSecond}, *this);
+    Station station({path, tamper, {route}, 1, 0, 2 * kSecond, 0, taps_only_watch}, *this);
     Station other({path, tamper, {visit}, 2, 0, 2 * kSecond}, *this);
     other.follow_chains_of(station);
     const auto player = [&](Stage stage) -> Station& { return away[stage] ? other : station; };
@@ -268,6 +269,14 @@ TEST(Station, N7401_OwnsUpToPacketsThatWereLongBetweenItsStages) {
     EXPECT_EQ(truth.slips.size(), late);
     for (const Slip& slip : truth.slips) EXPECT_EQ(slip.where, stages_between(kSink - 1, kSink));
   }
+}
+
+TEST(Station, U46_OwnsUpToNoTimeThatAnInlineTapMayHaveTaken) {
+  Loop loop;
+  loop.tick = 10 * kMillisecond;
+  loop.transit = 400 * kMillisecond;
+  loop.taps_only_watch = false;
+  EXPECT_EQ(loop.run({.loss = 0}, {}).slips.size(), 0);
 }
 
 // The firewall's witness has counted such a packet as blocked.

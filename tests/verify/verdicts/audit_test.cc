@@ -1,6 +1,4 @@
 // The audit must pass right verdicts, and catch each wrong one planted among them.
-#include <gtest/gtest-spi.h>
-
 #include <ranges>
 
 #include "tests/verify/verdicts/expect.h"
@@ -39,7 +37,8 @@ class DroppedTwin : public testing::Test {
   static constexpr const char* kLink = "firewall>ids";
 
   std::vector<std::string> wrong() const {
-    return audit(history_, {.verdicts = verdicts_, .saved_at = std::vector(verdicts_.size(), kLater)}).wrong;
+    return audit(history_, {.verdicts = verdicts_, .saved_at = std::vector(verdicts_.size(), saved_at_)})
+        .wrong;
   }
 
   static void set(Verdict& verdict, Outcome outcome, Reason reason = Reason::kNone) {
@@ -57,6 +56,7 @@ class DroppedTwin : public testing::Test {
 
   Finding& finding() { return verdicts_[1].findings[0]; }
 
+  Nanos saved_at_ = kLater;
   History history_{
       .packets = {{.connection = kCall.connection(), .serial = 1, .departed = kStart, .last_seen = kStart},
                   {.connection = kCall.connection(), .serial = 1, .departed = kLater, .last_seen = kLater}},
@@ -125,10 +125,25 @@ TEST_F(DroppedTwin, NeedsItsOwnConnectionNamed) {
   EXPECT_THAT(wrong(), Contains(HasSubstr("false finding")));
 }
 
-TEST_F(DroppedTwin, Open_U46_IsNotExcusedByABlindnessOfAMinuteLater) {
+TEST_F(DroppedTwin, U46_IsNotExcusedByABlindnessOfAMinuteLater) {
   excuse_both(Reason::kTapBlind);
-  history_.blind_until = {{history_.acts[0].to, kStart + 60 * kSecond}};
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(wrong(), Contains(HasSubstr("missed with no excuse"))), "excuse");
+  history_.blindness = {{history_.acts[0].to, kStart + 59 * kSecond, kStart + 60 * kSecond}};
+  EXPECT_THAT(wrong(), Contains(HasSubstr("missed with no excuse")));
+  saved_at_ = kStart + 61 * kSecond;  // Unless the chain was so far behind.
+  EXPECT_THAT(wrong(), IsEmpty());
+}
+
+TEST_F(DroppedTwin, N6502_MayBeInNoBlockIfARecordWithUnknownDatesStandsForItsLog) {
+  verdicts_ = {{.first_time = kStart - 3 * kSecond,
+                .last_time = kStart - 2 * kSecond,
+                .reason = Reason::kTaggerRestarted}};
+  verdicts_[0].open_ended = true;
+  history_.blindness = {{0, kLater, kStart + kSecond, true}};
+  EXPECT_THAT(wrong(), Contains(HasSubstr("has no verdict")));
+  verdicts_[0].dates_unknown = true;
+  EXPECT_THAT(wrong(), IsEmpty());
+  history_.blindness = {{0, kStart, kStart + kMillisecond, true}};  // The second is in the tagger's last log.
+  EXPECT_THAT(wrong(), ElementsAre(HasSubstr("packet 1 has no verdict")));
 }
 
 TEST_F(DroppedTwin, IsNotExcusedByHavingACopy) {
@@ -200,7 +215,7 @@ class AuditedKeepalive : public testing::Test {
   }
 
   void blind(Verdict& verdict) {
-    history_.last_blindness = verdict.last_time;
+    history_.blindness = {{.to = verdict.last_time}};
     verdict.reason = Reason::kTapBlind;
   }
 
@@ -314,23 +329,23 @@ TEST_F(DroppedTwin, N1801_IfAloneSharesALapseOnlyWithTheInjectionThatItHid) {
 TEST_F(DroppedTwin, IsExcusedByBlindnessOnlyIfATapWasBlind) {
   excuse_both(Reason::kTapBlind);
   EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));
-  history_.last_blindness = kLater;
+  history_.blindness = {{.to = kLater}};
   EXPECT_THAT(wrong(), IsEmpty());
 }
 
 TEST_F(DroppedTwin, N1950_IsExcusedOnlyByATapOfItsOwnHop) {
   excuse_both(Reason::kTapBlind);
-  history_.blind_until = {{history_.acts[0].to + 1, kLater}};
+  history_.blindness = {{history_.acts[0].to + 1, kLater, kLater}};
   EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));
-  history_.blind_until = {{history_.acts[0].to, kLater}};
+  history_.blindness = {{history_.acts[0].to, kLater, kLater}};
   EXPECT_THAT(wrong(), IsEmpty());
 }
 
 TEST_F(DroppedTwin, IfModifiedInsteadIsExcusedByAPauseAfterBlindnessOnlyWhileItHasACopy) {
   excuse_both(Reason::kTapBlind);
   history_.acts[0].kind = Kind::kModify;
-  history_.last_blindness = kStart - 10 * kSecond;
-  history_.pauses = {{1, history_.last_blindness, kStart - kSecond}};
+  history_.blindness = {{.to = kStart - 10 * kSecond}};
+  history_.pauses = {{1, kStart - 10 * kSecond, kStart - kSecond}};
   EXPECT_THAT(wrong(), IsEmpty());
   ++history_.packets[1].serial;
   EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));

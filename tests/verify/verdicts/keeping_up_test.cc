@@ -272,7 +272,7 @@ TEST_P(UnreadableState, CostsOneGapAndNoName) {
               testing::Contains(testing::Field(&Verdict::outcome, Outcome::kClean)));
   rig.finish();
   History history = rig.history();
-  history.last_blindness = skipped_at;  // To the verifier, a skip is every tap's blindness.
+  history.blindness.push_back({.to = skipped_at});  // To the verifier, a skip is every tap's blindness.
   EXPECT_THAT(lab::audit(history, rig.ledger().chains.begin()->second).wrong, testing::IsEmpty());
   expect_no_name_twice(rig.verdicts());
 }
