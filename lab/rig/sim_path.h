@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "base/permissions.h"
 #include "lab/path/path.h"
@@ -130,6 +131,7 @@ class SimPath {
     size_t unread = 0;                                             // In a paused passive tap's ring.
     bool is_tied = false;
     Nanos normalizes_until = kLongAgo;  // On the world's clock.
+    std::set<uint32_t> flagged;         // The serials that have come with VXLAN flags.
     uint64_t evictions = 0;
     Nanos looked_at = kLongAgo;  // It was up then, and had had so many.
   };

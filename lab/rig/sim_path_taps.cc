@@ -129,11 +129,14 @@ void SimPath::watch(size_t place, Side side, const Flight& flight) {
     if (flight.injection && process.up() && side == Side::kOut)
       history_.allowances.back().forgery = *flight.injection;
   };
-  // A tie needs a packet to be logged before it leaves, as one ring sees to. So does the check of its flags.
+  // A tie needs a packet to be logged before it leaves, as one ring sees to. So does the check of its flags,
+  // and of those of its later copies.
+  std::set<uint32_t>& flagged = taps_[place].flagged;
+  if (packet::vxlan_flags(flight.datagram) != 0) flagged.insert(serial_of(flight.datagram));
   const bool is_tied =
       side == Side::kIn && place <= functions_.size() &&
       (taps_[place].is_tied || layout_.functions[place - 1].translation != Translation::kNone ||
-       packet::vxlan_flags(flight.datagram) != 0);
+       flagged.contains(serial_of(flight.datagram)));
   mishaps_.chance(kLoggedLateShare) && !is_tied
       ? world_.after(static_cast<Nanos>(mishaps_.below(kMostLoggedLate)), log)
       : log();
