@@ -82,6 +82,18 @@ TEST_P(Migration, N6350_ACopyIsNotTakenForADroppedPacketsAlteredForm) {
   EXPECT_EQ(report.unlabelled_copies, 0);
 }
 
+// Its last round under the old key waits for carriers, and none come.
+TEST_P(Migration, N7201_AServerThatFallsSilentAtANewKeyLeavesTheChainCurrent) {
+  rig.run_traffic(later);
+  rig.change_key();
+  Nanos longest = 0;
+  for (int step = 0; step < 300; ++step) {
+    rig.world().run_for(10 * kMillisecond);
+    longest = std::max(longest, rig.lag());
+  }
+  EXPECT_LT(longest, 2 * kSecond);
+}
+
 INSTANTIATE_TEST_SUITE_P(Milliseconds, Migration, testing::Values(100, 300, 500, 700, 900));
 
 }  // namespace
