@@ -119,3 +119,5 @@ The three share Linux's lock on all interfaces, so this is likely [N5304](bugs/N
 
 Alone on such a machine, at aed389eb, seed 301 covered 99.4%, told all 1,124 deeds and stayed healthy, but counted one wrong verdict ([N6700](bugs/N6700-wrong-verdict-once-in-bench-cloud.md)).
 Two more of that seed, side by side, had none. They covered 99.1 and 97.9%, left one deed untold, and were `STUCK` for moments.
+
+[Taps that do not wait for Linux's lock](linuxs-lock.md) has the runs since.

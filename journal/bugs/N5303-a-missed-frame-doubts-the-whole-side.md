@@ -10,6 +10,8 @@ A tap is that late only if the guest speaks at once, or if Linux's lock on all i
 
 One lost race cost `bench cloud` 1.3 s of the whole chain, in both directions. A tighter count would not shorten that, since even one unlogged frame may be of any connection.
 
+**Made rarer.** A new tap device is attached after one wait for that lock, and no longer eleven (`KeeperTest.N5303_*`; [linuxs-lock.md](../linuxs-lock.md)).
+
 **Until then.** `port wait` before the guest starts or the switch is bound avoids it.
 
 **Plan.** Let the doubt carry the port's Ethernet addresses, which a verifier does not know of a packet today.
