@@ -18,10 +18,11 @@ Eleven runs of the real programs, whose floods change CPU less often, reordered 
 
 **Cause.** Where the chain is distrusted, CPUs that could not park were waiting for each other, and one overtook, as designed.
 
-The silent case was not traced. By the code, a CPU may decide to join a queue just as its owner ends the spell, and then be the one to empty it, into its own backlog.
-We tried having the owner wait until 0.1 ms after the last join. One silent case remained in 26 runs, against two without, so that is at most a part, and it was not kept.
-A queue also remembers only its last joiner, so an earlier one that stalls may take the timer unnoticed.
+In the silent case, a CPU's parked queue sent its frames before that CPU's earlier queue, which it was to follow. The old programs, with counters added, showed that in all 11 silent reorderings of one set of runs.
+In 10 the earlier queue had been ended early. Which step let the later one open was not traced further.
+We had guessed at a CPU that joins a queue as its owner ends the spell. None of 47 silent reorderings had a frame leave by a joining CPU.
 
-**Fix.** No CPU adds to another's queue any more, and none overtakes to break a ring: a frame is [parked, and no CPU waits](../no-cpu-waits.md). P9's test has one try.
+**Fix.** No CPU adds to another's queue any more, and none overtakes to break a ring: a frame is [parked, and no CPU waits](../no-cpu-waits.md). A connection now stays in one queue until its frames have left. P9's test has one try.
+In the same traffic, 0 of 4,759 stretches of 400 packets were reordered or distrusted. Before, 72 of 5,738 were reordered, 47 of them in silence.
 
 **Test.** `NoisyGatesTest.N6553_*`, which demand order and no distrust. Before the fix all four cases failed.
