@@ -54,6 +54,11 @@ Permissions permissions_of(const pb::Function& function) {
   return permissions & kAllPermissions;
 }
 
+bool may_change_fit(Permissions allowed, const Selector& selector) {
+  return ((allowed & kNat) != 0 && !selector.nets.empty()) ||
+         ((allowed & kRewrites) != 0 && !selector.ports.empty());
+}
+
 bool rewrites_fields(const pb::Chain& settings) {
   return std::ranges::any_of(settings.functions(), [](const pb::Function& function) {
     return (permissions_of(function) & kRewrites) != 0;

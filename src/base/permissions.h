@@ -39,6 +39,9 @@ Result<Allowance> parse_allowance(std::string_view text);
 // Those of kAllPermissions that it has for any packets. Entries that are not well formed give none.
 Permissions permissions_of(const pb::Function& function);
 
+// Whether a function with these may move a packet into or out of what the selector fits.
+bool may_change_fit(Permissions allowed, const Selector& selector);
+
 // Whether some function has any of kRewrites. Packets are then named otherwise (packet/field_code.h).
 bool rewrites_fields(const pb::Chain& settings);
 

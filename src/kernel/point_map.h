@@ -2,11 +2,13 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 
 #include "base/slice.h"
 #include "base/time.h"
 #include "kernel/program.h"
+#include "kernel/programs/terms_layout.h"
 
 namespace cw::kernel {
 
@@ -23,18 +25,22 @@ class PointMap {
   bool put(const PointKey& key, const Slice& slice, PointValue value);  // Sets errno if it fails.
   void erase(const PointKey& key, const Slice& slice);
 
+  // If they cannot be written, there are none.
+  void set_terms(const TermsKey& key, const std::optional<Terms>& terms);
+
  private:
   using Place = std::pair<int, std::string>;  // A map, and a key's bytes.
 
-  bool write_entry(int map, const auto& key, const PointValue& value);
-  void delete_entry(int map, const auto& key, uint32_t interface);
+  bool write_entry(int map, const auto& key, const auto& value);
+  void delete_entry(int map, const auto& key, uint32_t interface);  // 0 if it is no one interface's.
   bool lead_to_slices(const PointKey& key);
   void erase_plain(const PointKey& key, const Slice& slice);
 
   Program program_;
   int map_ = program_.map("points");
   int slices_ = program_.map("slices");
-  std::map<Place, PointValue> entries_;
+  int selectors_ = program_.map("selectors");
+  std::map<Place, std::string> entries_;
   Nanos freed_at_ = kLongAgo;
   std::map<uint64_t, std::set<Slice>> plain_;                            // By hook.
   std::map<uint64_t, std::set<std::pair<uint16_t, uint32_t>>> tunnels_;  // By hook, their ports and VNIs.

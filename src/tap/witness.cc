@@ -182,6 +182,7 @@ void Witness::leave_with_care(Bytes frame, const packet::Digested& packet, Nanos
     tell_ties_of_lapses();
     tied = known_.ties->leave(frame, packet, time);
     if (tied.is_unknown && known_.unselected) tie_to_unselected(frame, packet, tied, time);
+    if (tied.is_unknown && may_answer_unseen(frame, packet, time)) tied = {.edits = {{TieKind::kForgotten}}};
   }
   Permissions allowed = settings_.allowed;
   for (const auto& [permission, until] : known_.holds_until) allowed |= time <= until ? permission : 0;
@@ -236,6 +237,20 @@ void Witness::tie_to_unselected(Bytes frame, const packet::Digested& packet, Tie
   if (kind == TieKind::kChanged || kind == TieKind::kPiece) tied = {.edits = {{TieKind::kForgotten}}};
   if (other.edits.size() > 1) return;
   if (kind == TieKind::kAnswer || kind == TieKind::kForgotten) tied = {.edits = {{kind}}};
+}
+
+// Each may get a reset in either direction, for as long as one whose copy was given up.
+void Witness::miss_unselected(uint64_t packets, Nanos time) {
+  known_.unseen_answers = (time <= known_.unseen_until ? known_.unseen_answers : 0) + 2 * packets;
+  known_.unseen_until = time + packet::Forgotten::kMemory;
+}
+
+bool Witness::may_answer_unseen(Bytes frame, const packet::Digested& packet, Nanos time) {
+  if (known_.unseen_answers == 0 || time > known_.unseen_until || packet.connection.family == 0 ||
+      !packet::Shape(packet::parse(frame)).may_be_answer())
+    return false;
+  --known_.unseen_answers;
+  return true;
 }
 
 void Witness::tell_ties_of_lapses() {

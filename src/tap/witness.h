@@ -42,6 +42,8 @@ class Witness {
     Permissions allowed = 0;
     std::unique_ptr<WitnessTies> ties;
     std::unique_ptr<WitnessTies> unselected;  // Of the packets that the chain leaves out.
+    uint64_t unseen_answers = 0;              // To those of them that it missed. So many may yet leave,
+    Nanos unseen_until = kLongAgo;            // until then.
     std::unique_ptr<VlanWatch> vlans;
     std::unique_ptr<FlagsWatch> flags;
     bool has_passed = false;  // Some frame has left the function.
@@ -59,7 +61,7 @@ class Witness {
 
     // For the node's next process, as base/snapshot.h has it. That gives `ties` the chain's key.
     void keep(auto& snapshot) {
-      snapshot(allowed, has_passed, holds_until, unlogged, suspected_until);
+      snapshot(allowed, has_passed, holds_until, unlogged, suspected_until, unseen_answers, unseen_until);
       snapshot.optional(ties, Key(), Permissions{0}, kLongAgo);
       snapshot.optional(unselected, Key(), Permissions{0}, kLongAgo);
       snapshot.optional(vlans, kLongAgo, false);
@@ -84,6 +86,8 @@ class Witness {
   // Such a packet is not logged. But the function may reject it, and the chain may select the answer. Or it
   // may translate a packet into or out of the selection.
   void see_unselected(Side side, Bytes frame, const packet::Digested& packet, Nanos time);
+  // So many of those have entered by `time`, and it will not see them.
+  void miss_unselected(uint64_t packets, Nanos time);
 
   // As for a Log, before a packet enters or leaves.
   void prefetch_state(Side side) const;
@@ -113,6 +117,7 @@ class Witness {
   void leave_with_care(Bytes frame, const packet::Digested& packet, Nanos time, uint64_t flags);
   void tell_ties_of_lapses();
   void tie_to_unselected(Bytes frame, const packet::Digested& packet, Tied& tied, Nanos time) const;
+  bool may_answer_unseen(Bytes frame, const packet::Digested& packet, Nanos time);
   void weigh_trailer(Bytes frame, Permissions allowed, Tied& tied, Nanos time);
   void tick_off(Digest entered, const packet::Digested& left, Nanos time, bool is_untied = false);
   void list_if_harmed(const Tied& tied, const packet::Digested& left, Nanos time);

@@ -112,6 +112,10 @@ void WitnessTap::see_unselected(Chain& chain, Side side, const Arrival& arrival,
                                                            packet, arrival.time);
 }
 
+void WitnessTap::miss_unselected(ChainId id, uint64_t packets, Nanos time) {
+  if (Chain* chain = find(id)) static_cast<WitnessChain*>(chain)->witness.miss_unselected(packets, time);
+}
+
 std::string WitnessTap::save_memory(Chain& chain) {
   return snapshot_of(static_cast<WitnessChain&>(chain).known);
 }

@@ -12,6 +12,7 @@ class WitnessTap : public Tap {
   WitnessTap(const TapOptions& options, Outlet& outlet) : Tap(options, outlet) {}
 
   void handle(Side side, std::span<const Arrival> arrivals, Nanos now) override;
+  void miss_unselected(ChainId id, uint64_t packets, Nanos time) override;
 
  private:
   struct WitnessChain;

@@ -16,6 +16,9 @@ class OverlapWriter : public kernel::Sink {
 
   void take(tap::Side side, std::span<const tap::Arrival> arrivals) override;
   void add_lapse(const tap::Lapse& lapse) override { tap_.add_lapse(lapse); }
+  void miss_unselected(ChainId chain, uint64_t packets, Nanos time) override {
+    tap_.miss_unselected(chain, packets, time);
+  }
 
   const std::string& bytes() const { return bytes_; }
 
@@ -35,6 +38,9 @@ class OverlapMerger : public kernel::Sink {
 
   void take(tap::Side side, std::span<const tap::Arrival> arrivals) override;
   void add_lapse(const tap::Lapse& lapse) override { sink_.add_lapse(lapse); }
+  void miss_unselected(ChainId chain, uint64_t packets, Nanos time) override {
+    sink_.miss_unselected(chain, packets, time);
+  }
 
   // Call it once no packet is to come that is earlier than any of `bytes`.
   void finish() { pass_through(kForever); }

@@ -63,6 +63,11 @@ struct RecordingSink : Sink {
     story += 'L';
   }
 
+  void miss_unselected(ChainId /*chain*/, uint64_t packets, Nanos /*time*/) override {
+    unselected += packets;
+    story += 'U';
+  }
+
   uint64_t unlogged(ChainId chain) const {
     uint64_t packets = 0;
     for (const tap::Lapse& lapse : lapses) packets += lapse.chain == chain ? lapse.packets : 0;
@@ -73,6 +78,7 @@ struct RecordingSink : Sink {
   std::array<std::vector<Packet>, 2> aliases;  // The same, before Linux may have chosen their ids.
   std::vector<Nanos> times;
   std::vector<tap::Lapse> lapses;
+  uint64_t unselected = 0;
   uint8_t outer_ecn = 0;  // Of the last.
   std::string story;      // A letter for each packet or lapse. One that is astray has a capital.
 };

@@ -58,7 +58,7 @@ class ShortcutTest : public WatcherTest {
   }
 
   static PointValue value_of(uint32_t number) {
-    PointValue value{.slot = 1 + number % 1000, .point = number % 7};
+    PointValue value{.slot = 1 + number % 1000, .point = static_cast<__u16>(number % 7)};
     packet::write_vxlan(value.vxlan, number);
     return value;
   }
@@ -128,7 +128,7 @@ TEST_F(ShortcutTest, NoRecordMixesTwoValuesOfAPointThatIsChanging) {
     for (const Packet& bytes : records) {
       const auto record = packet::load<Record>(bytes.data());
       const PointValue whole = value_of(packet::read_vxlan(record.vxlan).value());
-      ASSERT_EQ(std::pair(record.slot, uint32_t{record.point}), std::pair(whole.slot, whole.point));
+      ASSERT_EQ(std::pair(record.slot, record.point), std::pair(whole.slot, whole.point));
     }
   }
 }

@@ -6,6 +6,7 @@
 #include <ranges>
 #include <thread>
 
+#include "lab/traffic/random.h"
 #include "tests/kernel/watcher_fixture.h"
 #include "tests/packet/frames.h"
 
@@ -620,9 +621,84 @@ TEST_F(DirectedTrunkTest, AWitnessSeesWhatItsFunctionMayReject) {
   EXPECT_EQ(ways_copied(settings), kBoth);
 }
 
-TEST_F(DirectedTrunkTest, Open_N3340_AChainPaysForNoFrameThatItLeavesOut) {
-  const int ways = ways_copied(selecting({"tcp net 10.1.0.0/16"}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ways, 0), "");
+TEST_F(DirectedTrunkTest, N3340_AChainPaysForNoFrameThatItLeavesOut) {
+  EXPECT_EQ(ways_copied(selecting({"tcp net 10.1.0.0/16"})), 0);
+  EXPECT_EQ(ways_copied(selecting({"net 10.1.0.0/16 port 53"})), 0);
+  EXPECT_EQ(ways_copied(selecting({"net 10.1.0.0/16", "not udp src net 10.9.0.1"})), kFrom);
+  EXPECT_EQ(ways_copied(selecting({"net 10.1.0.0/16", "not udp src net 10.9.0.1"}, " back")), kTo);
+  EXPECT_EQ(ways_copied(selecting({"net 10.1.0.0/16"})), kBoth);
+}
+
+TEST_F(DirectedTrunkTest, N3340_AWitnessSeesWhatItsFunctionMayMoveIntoTheSelection) {
+  pb::Chain settings = selecting({"net 10.1.0.0/16", "not udp port 9"});
+  settings.mutable_functions(0)->add_allow("normalize");
+  EXPECT_EQ(ways_copied(settings), kBoth);
+}
+
+TEST_F(DirectedTrunkTest, N3340_WhatAFunctionMayRejectTakesNoRoomFromWhatIsSelected) {
+  start(1 << 18);
+  pb::Chain settings = selecting({"src net 10.1.0.0/16"});
+  settings.mutable_functions(0)->add_allow("reject");
+  watcher->set_chain(settings);
+  const auto send_many = [&](const char* from, const char* to, int packets) {
+    for (int i = 0; i < packets; ++i)
+      send(lab::build_frame(
+          {.connection = lab::make_connection(packet::kUdp, from, 9, to, 9), .payload = Packet(500)}));
+  };
+  send_many("10.9.0.1", "10.1.0.1", 1000);
+  send_many("10.1.0.1", "10.9.0.1", 40);
+  drain();
+  EXPECT_THAT(sink.lapses, testing::IsEmpty());
+  EXPECT_THAT(sink.story, testing::StartsWith("Ui"));
+  EXPECT_EQ(sink.got[0].size() + sink.unselected, 1040);
+}
+
+// The program may copy too much, but only of frames that are odd.
+TEST_F(DirectedTrunkTest, N3340_TheProgramSelectsAsTheProcessDoes) {
+  lab::Random random(3340);
+  const auto any = [&](std::initializer_list<const char*> words) {
+    return words.begin()[random.bits() % words.size()];
+  };
+  const auto any_end = [&] { return std::string(any({" ", " ", " src ", " dst "})); };
+  for (int round = 0; round < 60; ++round) {
+    std::vector<std::string> selectors;
+    for (size_t count = 1 + random.bits() % 3; selectors.size() < count;) {
+      std::string& text = selectors.emplace_back(selectors.empty() ? "" : any({"", "not "}));
+      text += std::string("vlan ") + any({"0", "7", "7"}) + any({"", "", " tcp", " udp", " sctp"});
+      if (random.chance(0.5)) text += any_end() + any({"port 9", "port 9-53", "port 256-65535"});
+      if (random.chance(0.5))
+        text += any_end() + any({"net 10.1.0.0/17", "net 0.0.0.0/0", "net fd00::/63", "net fd00::2/127"});
+    }
+    const bool back = random.chance(0.5);
+    watcher->set_chain(selecting(selectors, back ? " back" : ""));
+    const Selection selection(selectors);
+    for (int each = 0; each < 60; ++each) {
+      const auto address = [&, ipv4 = random.chance(0.6)] {
+        return ipv4 ? any({"10.1.127.255", "10.1.128.0", "10.1.0.0"})
+                    : any({"fd00::1", "fd00::3", "fd00:0:0:1::3", "fd00:0:0:2::3"});
+      };
+      const auto port = [&] { return std::array<uint16_t, 4>{9, 53, 54, 256}[random.bits() % 4]; };
+      Packet frame = lab::build_frame(
+          {.connection = lab::make_connection(random.chance(0.5) ? packet::kTcp : packet::kUdp, address(),
+                                              port(), address(), port()),
+           .payload = Packet(12)});
+      const bool is_odd = random.chance(0.5);
+      if (is_odd)
+        frame[14 + random.bits() % 10] =
+            std::array<uint8_t, 8>{0, 1, 22, 0x20, 44, 0x44, 0x46, 132}[random.bits() % 8];
+      if (is_odd && random.chance(0.3)) frame.resize(30 + random.bits() % (frame.size() - 30));
+      for (const uint8_t vlan : {7, 0}) {
+        if (random.chance(0.5)) frame.insert(frame.begin() + 12, {0x81, 0, 0, vlan});
+      }
+      sink = {};
+      send(frame);
+      drain();
+      const bool is_selected = selection.has(packet::parse(frame).connection, {.back = back});
+      if (is_odd && !is_selected) continue;
+      ASSERT_EQ(sink.got[0].size(), is_selected ? 1 : 0)
+          << testing::PrintToString(selectors) << back << in_hex({frame})[0];
+    }
+  }
 }
 
 TEST_F(WatcherTest, AnAlternativeNameTakesNoPoint) {

@@ -55,6 +55,18 @@ static long read_tag([[maybe_unused]] __u32 index, Tags* tags) {
   return 0;
 }
 
+CW_INLINE Tags read_tags(__sk_buff* frame) {
+  Tags tags{frame, 12, frame->vlan_present != 0 ? frame->vlan_tci & 0xfff : 0};
+  call(BPF_FUNC_loop, kLongestFrame / 4, read_tag, &tags, 0);
+  return tags;
+}
+
+CW_INLINE __u16 type_after(const Tags& tags) {
+  __be16 type = 0;
+  load(tags.frame, tags.type_at, type);
+  return __builtin_bswap16(type);
+}
+
 CW_INLINE void add_owner(SliceKey& key, __u16 vlan, Owners& found) {
   key.vlan = vlan;
   const PointValue* point = look_up<PointValue>(&slices, key);
@@ -70,18 +82,16 @@ extern "C" __attribute__((noinline)) int find_owners(__sk_buff* frame, __u32 hoo
   Owners* found = last_owners();
   if (found == nullptr) return 0;
   found->first.slot = found->second.slot = kTrunkSlot;
-  Tags tags{frame, 12, frame->vlan_present != 0 ? frame->vlan_tci & 0xfff : 0};
-  call(BPF_FUNC_loop, kLongestFrame / 4, read_tag, &tags, 0);
-  __be16 type = 0;
-  load(frame, tags.type_at, type);
+  const Tags tags = read_tags(frame);
+  const __u16 type = type_after(tags);
   const __u32 ip = tags.type_at + sizeof type;
   SliceKey key{.hook = hook};
   for (__u32 end = 0; end < 2; ++end) {
     key.end = end;
-    if (type == __builtin_bswap16(0x0800)) {
+    if (type == 0x0800) {
       key.family = 4;
       call(BPF_FUNC_skb_load_bytes, frame, ip + 12 + 4 * end, key.address, 4);
-    } else if (type == __builtin_bswap16(0x86dd)) {
+    } else if (type == 0x86dd) {
       key.family = 6;
       load(frame, ip + 8 + 16 * end, key.address);
     }

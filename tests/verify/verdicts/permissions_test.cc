@@ -221,5 +221,27 @@ TEST(Permissions, N2803_AFunctionMayRejectWhatItsChainDoesNotSelect) {
   EXPECT_EQ(chain.findings(), (PlayedChain::Counts{{"inject firewall", 1}}));
 }
 
+TEST(Permissions, N3340_EachUnselectedPacketThatAWitnessMissedExplainsOnlyTwoAnswers) {
+  PlayedChain chain(1, {"reject"}, [](pb::Chain& settings) { settings.add_select("not udp port 123"); });
+  const auto reject = [&](uint32_t nth) {
+    const PlayedChain::Datagram datagram = PlayedChain::packet(nth, 123);
+    const Frame frame(datagram.begin() + packet::kVxlanSize, datagram.end());
+    chain.deliver(PlayedChain::kFirewall, wrapped(icmp_error(frame, "192.0.2.1")));
+    chain.world.run_for(kSecond / 10);
+  };
+  const auto miss = [&](uint64_t packets) {
+    sim::Process& witness = chain.tap(PlayedChain::kFirewall);
+    witness.program<SimTap>()->tap().miss_unselected(1, packets, witness.now());
+  };
+  chain.world.run_for(40 * kSecond);
+  miss(2);
+  chain.deliver(PlayedChain::kFirewall, PlayedChain::packet(50));
+  for (uint32_t nth = 0; nth < 5; ++nth) reject(nth);
+  miss(2);
+  chain.world.run_for(31 * kSecond);
+  reject(5);
+  EXPECT_EQ(chain.findings(), (PlayedChain::Counts{{"inject firewall", 3}}));
+}
+
 }  // namespace
 }  // namespace cw::lab::permissions_test
