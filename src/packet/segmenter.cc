@@ -199,6 +199,23 @@ Parsed Segmenter::write_header(size_t index, std::span<uint8_t, kLongestPlainHea
   return header;
 }
 
+Segmenter Segmenter::in_copy(Bytes copy) const {
+  assert(is_plain_tcp() && copy.size() == frame().size());
+  Segmenter moved = *of(copy, segment_size_, Layer::kOutermost);
+  moved.keeps_id_ = keeps_id_;
+  moved.keeps_cwr_ = keeps_cwr_;
+  return moved;
+}
+
+bool Segmenter::is_cut_like(const Segmenter& other) const {
+  const auto rules = [](const Segmenter& each) {
+    const Parsed& tcp = each.layers_.back();
+    return std::tuple(each.segment_size_, each.keeps_id_[0], each.keeps_cwr_,
+                      tcp.body[tcp.transport + kTcpFlagsAt]);
+  };
+  return rules(*this) == rules(other) && std::ranges::equal(payload_, other.payload_);
+}
+
 void Segmenter::number_segment(size_t index, uint8_t* tcp) const {
   const size_t offset = index * segment_size_;
   store_be32(tcp + 4, load_be32(tcp + 4) + offset);

@@ -65,6 +65,13 @@ class Segmenter {
   Parsed write_header(size_t index, std::span<uint8_t, kLongestPlainHeader> out) const;
   Bytes piece(size_t index) const;
 
+  // Also for those: the frame, and the same cuts of a copy of it.
+  Bytes frame() const { return {headers_.data(), headers_.size() + payload_.size()}; }
+  Segmenter in_copy(Bytes copy) const;
+
+  // Whether two such frames' segments have the same data and flags, and differ as their first ones do.
+  bool is_cut_like(const Segmenter& other) const;
+
  private:
   Segmenter() = default;
 

@@ -75,6 +75,7 @@ class Interior {
     std::optional<Guess> guess;
     Permissions hint =
         0;  // These would excuse a kUnknown. Unlike `lacks`, that shows no packet to be its own.
+    bool is_routine = false;  // It has left whole as its connection's do, and no other can have in its place.
   };
 
   Interior(const Digester& digester, Settings settings);
@@ -82,7 +83,15 @@ class Interior {
   Interior& operator=(const Interior&) = delete;
 
   // Returns the name of its family, or 0 if the function may not rewrite it.
-  Digest enter(Packet packet);
+  // If the caller says that it `is_alone`, it is the first of a new one.
+  Digest enter(Packet packet, bool is_alone = false);
+
+  // Whether it is known how a TCP segment that enters like this must leave.
+  bool knows_way_of(const Parsed& segment, Nanos time) const;
+
+  // The connection and the sequence number with which a leaving TCP segment must have entered, if those are
+  // known.
+  std::optional<std::pair<Connection, uint32_t>> origin_of(const Parsed& segment, Nanos time) const;
 
   // Call it after enter() for every packet that may have caused this one.
   Tie leave(const Parsed& packet, Digest digest, Nanos time);
@@ -205,7 +214,7 @@ class Interior {
 
   // interior_lookalikes.cc
   uint64_t family_key(const Keyed& shape, uint64_t connection, const Header& numbers, Known known) const;
-  Digest join_family(Held& packet);
+  Digest join_family(Held& packet, bool is_alone);
   Known known_from(const Choice& choice, const Leaving& left);
   void note_taken(const Choice& choice, Known known, const Leaving& left);
   bool take_mistaken(const std::optional<Choice>& choice, const Leaving& left);

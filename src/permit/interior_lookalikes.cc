@@ -28,7 +28,7 @@ uint64_t Interior::family_key(const Keyed& shape, uint64_t connection, const Hea
 }
 
 // What is known may have changed since a twin entered, and twins can never be told apart.
-Digest Interior::join_family(Held& packet) {
+Digest Interior::join_family(Held& packet, bool is_alone) {
   const Keyed& shape = packet.shape;
   const Known known = shape.quoted || shape.follows ? Known() : translations_.foresee(shape, packet.time);
   const uint64_t key = family_key(shape, shape.connection, shape, known);
@@ -40,6 +40,7 @@ Digest Interior::join_family(Held& packet) {
     found = families_.find(family_key(shape, shape.connection, shape, {}), packet.time);
     if (found && (found->connections & bit) == 0) found = nullptr;
   }
+  if (is_alone) found = nullptr;
   // A stream that was out of step when less was known of it still is.
   if (known.ends) families_.prolong(family_key(shape, shape.connection, shape, {}), shape, packet.time);
   if (known.ends && allows(kNormalize))

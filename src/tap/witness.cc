@@ -132,11 +132,12 @@ bool Witness::keeps_flags(uint64_t flags, const Tied& tied) const {
          std::ranges::all_of(tied.entered, [&](Digest each) { return known_.flags->admits(each, flags); });
 }
 
-void Witness::enter(Bytes frame, const packet::Digested& packet, Nanos time, Nanos handed, uint64_t flags) {
+void Witness::enter(Bytes frame, const packet::Digested& packet, Nanos time, Nanos handed, uint64_t flags,
+                    Segment segment) {
   Digest family = 0;
   if (known_.ties) [[unlikely]] {
     known_.ties->stalled_until(handed > time + kLeastStall ? handed : logs_.lapses().last_stall_end());
-    family = known_.ties->enter(frame, packet, std::max(time, handed), packet.denied);
+    family = known_.ties->enter(frame, packet, std::max(time, handed), packet.denied, segment);
     if (!needs_ties() && time > known_.suspected_until) known_.ties.reset();
   }
   if (packet.has_trailer) [[unlikely]]
@@ -159,12 +160,13 @@ void Witness::enter(Bytes frame, const packet::Digested& packet, Nanos time, Nan
   if (family != 0) in_.tie({.kind = TieKind::kSame, .family = family});
 }
 
-void Witness::leave(Bytes frame, const packet::Digested& packet, Nanos time, uint64_t flags) {
+void Witness::leave(Bytes frame, const packet::Digested& packet, Nanos time, uint64_t flags,
+                    Segment segment) {
   out_.add(packet, time);
   const bool has_flags = watches_flags(flags);
   if (watches_vlans(frame, time) || has_flags || known_.ties || packet.has_trailer || tells_chatter(packet))
       [[unlikely]] {
-    leave_with_care(frame, packet, time, flags);
+    leave_with_care(frame, packet, time, flags, segment);
   } else {
     tick_off(packet.digest, packet, time);
     if (FrailNames::is_frail(packet, settings_.low_ttl)) [[unlikely]]
@@ -176,11 +178,12 @@ void Witness::leave(Bytes frame, const packet::Digested& packet, Nanos time, uin
   cutter_.cut_if_due(in_, out_, time);
 }
 
-void Witness::leave_with_care(Bytes frame, const packet::Digested& packet, Nanos time, uint64_t flags) {
+void Witness::leave_with_care(Bytes frame, const packet::Digested& packet, Nanos time, uint64_t flags,
+                              Segment segment) {
   Tied tied{.entered = {packet.digest}};
   if (known_.ties) {
-    tell_ties_of_lapses();
-    tied = known_.ties->leave(frame, packet, time);
+    if (segment.index == 0) tell_ties_of_lapses();
+    tied = known_.ties->leave(frame, packet, time, segment);
     if (tied.is_unknown && known_.unselected) tie_to_unselected(frame, packet, tied, time);
     if (tied.is_unknown && may_answer_unseen(frame, packet, time)) tied = {.edits = {{TieKind::kForgotten}}};
   }

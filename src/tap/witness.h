@@ -81,8 +81,9 @@ class Witness {
   // need not last. An inline tap gives the time at which it hands the packet to the function, too.
   // `flags` are those of its VXLAN header, if it has one on both sides.
   void enter(Bytes frame, const packet::Digested& packet, Nanos time, Nanos handed = kLongAgo,
-             uint64_t flags = 0);
-  void leave(Bytes frame, const packet::Digested& packet, Nanos time, uint64_t flags = 0);
+             uint64_t flags = 0, Segment segment = {});
+  void leave(Bytes frame, const packet::Digested& packet, Nanos time, uint64_t flags = 0,
+             Segment segment = {});
   // Such a packet is not logged. But the function may reject it, and the chain may select the answer. Or it
   // may translate a packet into or out of the selection.
   void see_unselected(Side side, Bytes frame, const packet::Digested& packet, Nanos time);
@@ -114,7 +115,8 @@ class Witness {
   bool watches_flags(uint64_t flags);
   bool keeps_flags(uint64_t flags, const Tied& tied) const;
 
-  void leave_with_care(Bytes frame, const packet::Digested& packet, Nanos time, uint64_t flags);
+  void leave_with_care(Bytes frame, const packet::Digested& packet, Nanos time, uint64_t flags,
+                       Segment segment);
   void tell_ties_of_lapses();
   void tie_to_unselected(Bytes frame, const packet::Digested& packet, Tied& tied, Nanos time) const;
   bool may_answer_unseen(Bytes frame, const packet::Digested& packet, Nanos time);

@@ -44,7 +44,7 @@ struct WitnessTap::WitnessChain : Chain {
     return other == more.end() ? witness : other->second;
   }
 
-  bool reads_tcp() const override { return known.ties != nullptr; }
+  bool reads_tcp() const override { return known.ties && known.ties->reads_next_segment(); }
   void prefetch_state(Side side) const { witness.prefetch_state(side); }
   void prefetch_end(Side side) const { witness.prefetch_end(side); }
 
@@ -97,10 +97,11 @@ void WitnessTap::handle(Side side, std::span<const Arrival> arrivals, Nanos now)
         const Bytes frame = arrival.datagram.subspan(packet::kVxlanSize);
         Witness& witness = chain.witness_of(packet);
         const uint64_t flags = chain.passes_vxlan ? packet::vxlan_flags(arrival.datagram) : 0;
+        const Segment segment{arrival.merged, arrival.segment};
         if (side == Side::kIn) {
-          witness.enter(frame, packet, loggable(arrival.time), watching() ? kLongAgo : now, flags);
+          witness.enter(frame, packet, loggable(arrival.time), watching() ? kLongAgo : now, flags, segment);
         } else {
-          witness.leave(frame, packet, loggable(arrival.time), flags);
+          witness.leave(frame, packet, loggable(arrival.time), flags, segment);
         }
         send(chain, side == Side::kIn ? chain.instance_for(packet.connection) : chain.next, arrival.datagram);
       });

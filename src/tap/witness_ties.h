@@ -1,11 +1,16 @@
 #pragma once
 
 #include "permit/interior.h"
+#include "tap/parcels.h"
 #include "tap/ties.h"
 
 namespace cw::tap {
 
 // Ties the frames that leave a live function to those that entered, of which it keeps copies.
+//
+// Most merged frames of a TCP stream leave as they entered, but for their headers. So each is kept aside as a
+// parcel, and only its first segment is tied in full: the others go as that one did. A parcel's segments
+// enter the Interior only when something else may concern them.
 class WitnessTies {
  public:
   static constexpr size_t kMostBytes = 64 << 20;
@@ -31,22 +36,49 @@ class WitnessTies {
   packet::Interior::Tables tables() const { return interior_.tables(); }
 
   // A tie leads to a packet as it was logged, under whichever key.
-  void change_key(const Key& chain_key) { code_ = packet::FieldCode(chain_key); }
+  void change_key(const Key& chain_key) {
+    unpack_all();
+    code_ = packet::FieldCode(chain_key);
+  }
 
   // Returns its family, or 0 if that is its digest.
-  Digest enter(Bytes frame, const packet::Digested& packet, Nanos time, Permissions denied = 0);
+  Digest enter(Bytes frame, const packet::Digested& packet, Nanos time, Permissions denied = 0,
+               Segment segment = {});
   void missed_until(Nanos time) { interior_.missed_until(time); }
   void missed(uint64_t packets, Nanos time) { interior_.missed(packets, time); }
   void stalled_until(Nanos time) { interior_.stalled_until(time); }
-  Tied leave(Bytes frame, const packet::Digested& packet, Nanos time);
+  Tied leave(Bytes frame, const packet::Digested& packet, Nanos time, Segment segment = {});
+
+  // If not, the `frame` of a merged frame's next segment may be any.
+  bool reads_next_segment() const { return filling_ == nullptr && !leaving_; }
 
   // Call change_key() after reading it.
-  void keep(auto& snapshot) { snapshot(digester_, interior_); }
+  void keep(auto& snapshot) {
+    unpack_all();
+    snapshot(digester_, interior_);
+  }
 
  private:
+  Digest enter_copy(packet::Parsed parsed, const packet::Digested& packet, Nanos time, Permissions denied,
+                    bool is_alone);
+  Tied tied_by(const packet::Interior::Tie& tie, const packet::Parsed& parsed,
+               const packet::Digested& packet) const;
+  Edit change_from(const packet::Parsed& entered, const packet::Digested& identity,
+                   const packet::Parsed& left, const packet::Digested& packet) const;
+
+  void unpack(const Parcel& parcel, size_t from = 0, size_t to = SIZE_MAX);
+  void unpack_all();
+  void unpack_stale(Nanos time);
+  std::optional<Parcel> take_parcel(const packet::Parsed& first, const packet::Segmenter& merged, Nanos time);
+  Tied leave_in_parcel(const packet::Digested& packet, Segment segment);
+
   packet::Digester digester_;  // Knows packets through every change of the chain's key.
   packet::FieldCode code_;
   packet::Interior interior_;
+  Parcels parcels_;
+  Parcel* filling_ = nullptr;      // Its segments are entering,
+  std::optional<Parcel> leaving_;  // and this one's are leaving.
+  bool leaves_changed_ = false;
 };
 
 }  // namespace cw::tap
