@@ -1,5 +1,6 @@
 // Sends datagrams of 64 bytes to the lab's server as fast as they arrive, and prints their rate as JSON.
-// Usage: flood SECONDS CLIENT_NAMESPACE CLIENT_CORE SERVER_NAMESPACE SERVER_CORE
+// `queued` is the share of them that had over half of the window ahead, as behind a function that is the
+// bottleneck. Usage: flood SECONDS CLIENT_NAMESPACE CLIENT_CORE SERVER_NAMESPACE SERVER_CORE
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <err.h>
@@ -70,17 +71,19 @@ int main(int count, char** arguments) {
 
   struct Batch batch = {};
   prepare(&batch);
-  long sent = 0;
+  long sent = 0, queued = 0;
   const double seconds = atof(arguments[1]), end = now() + seconds;
   for (double last = now(); now() < end;) {
     if (sent - newest > kWindow && now() < last + 0.2) {
       usleep(50);
       continue;
     }
+    if (sent - newest > kWindow / 2) queued += kBatch;
     for (int i = 0; i < kBatch; ++i) batch.data[i][0] = ++sent;
     sendmmsg(sender, batch.messages, kBatch, 0);
     last = now();
   }
   usleep(50000);
-  printf("{\"rate\":%.0f,\"lost\":%ld}\n", arrived / seconds, sent - arrived);
+  printf("{\"rate\":%.0f,\"lost\":%ld,\"queued\":%.2f}\n", arrived / seconds, sent - arrived,
+         1.0 * queued / sent);
 }

@@ -3,12 +3,14 @@
 # Usage: lab/netns/speed.sh [CHAINWITNESS [ROUNDS [OTHER_BUILD...]]]. It wants ten cores; with fewer, some share one.
 # Prints a line of JSON for each client in each turn. The last line compares each turn with its round's untapped one, by
 # medians. A `rate` is in Mbit/s for TCP, and in packets/s for UDP. `packets` are by verdict or reason; `uncounted`
-# ones passed the tagger and are in no verdict's count, as when their chain is shed.
+# ones passed the tagger and are in no verdict's count, as when their chain is shed. `rss_mb` is the most that the
+# five taps' processes have had in memory, with their rings.
 #
 #   LAYOUT    spread: each function has its own core, so each core passes two points, as a real server does.
 #             one: there is no queue program, so the sender's core passes all eight.
 #   ALLOW=1   The firewall translates, with nat, normalize and reject.
 #   CARRIER=1 A second chain, of 400 pings a second, shares the tagger and the exit.
+#   TRAILER=1 Each round also has a turn with a keyed trailer on each packet, at the taps' points (trailer.bpf.cc).
 #   CLIENTS   Of ping, dns, udp_64, tcp_1, tcp_16, tcp_1g, tcp_2g and tcp_5g. Each runs for SECONDS_EACH.
 #             The first that is faster than 1 Gbit/s makes the rings grow.
 #   KEEP      An absolute path, under which each turn leaves its verdicts and its logs.
@@ -54,6 +56,24 @@ for number in range(1 << 22):
     line.sendto(struct.pack("!4H", 0x800, 0xF7FF - high - low, high, low), ("10.201.0.2", 0))'
 }
 
+# The edge must cut merged frames, since each packet needs its own.
+measure_with_trailers() {
+  local port ports=(edge firewall ips router1 router2) flags
+  mapfile -t flags <"$here/../../src/kernel/programs/compile_flags.txt"
+  clang++-19 "${flags[@]}" -g0 -I"$here/../../src" -c "$here/trailer.bpf.cc" -o trailer.o
+  inside edge ethtool -K to-taps tso off >/dev/null
+  for port in "${ports[@]}"; do
+    inside taps tc filter add dev "to-$port" ingress priority 9 bpf direct-action object trailer.o section seal
+    inside taps tc filter add dev "to-$port" egress priority 9 bpf direct-action object trailer.o section check
+  done
+  measure trailer
+  for port in "${ports[@]}"; do
+    inside taps tc filter delete dev "to-$port" ingress priority 9
+    inside taps tc filter delete dev "to-$port" egress priority 9
+  done
+  inside edge ethtool -K to-taps tso on >/dev/null
+}
+
 as_client() { inside client taskset -c "$client_core" timeout $((seconds + 20)) "$@"; }
 percentiles() { jq -sc 'sort | {p50_us: .[length * 0.5 | floor], p99_us: .[length * 0.99 | floor]} | map_values(round)'; }
 
@@ -80,15 +100,24 @@ busy_time() {
     '/^cpu[0-9]/ && index(cores, " " substr($1, 4) " ") { busy += now - ($5 + $6) / 100 } END { printf "%.3f", busy }' /proc/stat
 }
 
+has_taps() { [[ $1 != untapped && $1 != trailer ]]; }
+
+taps_rss_mb() {
+  local pid
+  for pid in $(ip netns pids "$prefix-taps"); do
+    if grep -qs bpf-map "/proc/$pid/maps"; then cat "/proc/$pid/status"; fi
+  done | awk '$1 == "VmHWM:" { kb += $2 } END { printf "%d", kb * 1024 / 1e6 }'
+}
+
 # The readings that are taken before and after a client.
 readings() {
   local packets=0 held=0 carriers=0
-  if [[ $1 != untapped ]]; then
+  if has_taps "$1"; then
     if [[ ${CARRIER:-0} == 1 ]]; then carriers=$(inside taps cat /sys/class/net/side1/statistics/rx_packets); fi
     packets=$(jq -n "$(entered) + $(metric 7101 chainwitness_tap_unlogged_total) - $carriers")
     held=$(metric 7101 chainwitness_tap_delayed_total)
   fi
-  echo "{\"time\": \"$(now)\", \"busy\": $(busy_time), \"packets\": $packets, \"held\": $held}"
+  echo "{\"time\": \"$(now)\", \"busy\": $(busy_time), \"packets\": $packets, \"held\": $held, \"rss\": $(taps_rss_mb)}"
 }
 
 is_judged_past() { read_verdicts && (($(packets ".first_time > \"$1\"") > 0)); }
@@ -96,15 +125,15 @@ is_judged_past() { read_verdicts && (($(packets ".first_time > \"$1\"") > 0)); }
 measure() {
   local name
   for name in ${CLIENTS:-ping dns udp_64 tcp_1 tcp_16}; do
-    if [[ $1 != untapped ]]; then sleep 1.1; fi # So that no block has two clients' packets.
+    if has_taps "$1"; then sleep 1.1; fi # So that no block has two clients' packets.
     { readings "$1" && "client_$name" && readings "$1"; } |
       jq -sc --argjson round "$round" --arg path "$1" --arg client "$name" --argjson seconds "$seconds" '
         {$round, $path, $client, from: .[0].time, to: .[2].time, cores: ((.[2].busy - .[0].busy) / $seconds)} + .[1]
-        + if $path == "untapped" then {} else (.[2].packets - .[0].packets) as $sent
-          | {$sent, held: ((.[2].held - .[0].held) / $sent)} end'
+        + if $path == "untapped" or $path == "trailer" then {} else (.[2].packets - .[0].packets) as $sent
+          | {$sent, held: ((.[2].held - .[0].held) / $sent), rss_mb: .[2].rss} end'
   done >turn.json
   : >verdicts.json
-  if [[ $1 != untapped ]]; then await "the verdicts" is_judged_past "$(now)"; fi
+  if has_taps "$1"; then await "the verdicts" is_judged_past "$(now)"; fi
   jq -c --slurpfile verdicts verdicts.json '. as $run | del(.from, .to) + if .held == null then {} else
     [$verdicts[] | select(.last_time >= $run.from and .first_time < $run.to)] | group_by(.reason // .verdict)
     | map({(.[0].reason // .[0].verdict): map(.packets) | add}) | add
@@ -147,6 +176,7 @@ if [[ ${CARRIER:-0} == 1 ]]; then add_carrier; fi
 
 for ((round = 0; round < ${2:-3}; ++round)); do
   measure untapped
+  if [[ ${TRAILER:-0} == 1 ]]; then measure_with_trailers; fi
   for build in "${!builds[@]}"; do
     chainwitness=${builds[build]}
     start_build
@@ -164,5 +194,5 @@ jq -sc '. as $all | [.[] | select(.path != "untapped") | . as $own
   | ($all[] | select(.path == "untapped" and .round == $own.round and .client == $own.client)) as $plain
   | {clean, held} + if .rate then {ratio: (.rate / $plain.rate * 1e3 | round / 1e3)}
     else {added_p50_us: (.p50_us - $plain.p50_us), added_p99_us: (.p99_us - $plain.p99_us)} end
-  | to_entries[] | .key |= ([($own.path | select(. != "tapped")), $own.client, .] | join("_"))]
+  | to_entries[] | select(.value != null) | .key |= ([($own.path | select(. != "tapped")), $own.client, .] | join("_"))]
   | group_by(.key) | map({(.[0].key): (map(.value) | sort | .[length / 2 | floor])}) | add' all.json
