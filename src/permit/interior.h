@@ -83,8 +83,12 @@ class Interior {
   Interior& operator=(const Interior&) = delete;
 
   // Returns the name of its family, or 0 if the function may not rewrite it.
-  // If the caller says that it `is_alone`, it is the first of a new one.
-  Digest enter(Packet packet, bool is_alone = false);
+  Digest enter(Packet packet);
+
+  // For a packet that was kept back, and said to have no lookalikes. It overtakes no more than so many, as
+  // entered() counts them.
+  void enter_late(Packet packet, uint64_t overtakes);
+  uint64_t entered() const { return held_.end(); }
 
   // Whether it is known how a TCP segment that enters like this must leave.
   bool knows_way_of(const Parsed& segment, Nanos time) const;

@@ -25,6 +25,7 @@ struct Parcel {
   Nanos time = 0;
   Permissions denied = 0;
   std::vector<packet::Digested> identities;  // By segment.
+  uint64_t overtakes = 0;                    // As in packet::Interior.
 };
 
 // The parcels inside one function, as they entered.

@@ -59,14 +59,15 @@ class WitnessTies {
   }
 
  private:
-  Digest enter_copy(packet::Parsed parsed, const packet::Digested& packet, Nanos time, Permissions denied,
-                    bool is_alone);
+  packet::Entered copy_of(packet::Parsed parsed, const packet::Digested& packet, Nanos time,
+                          Permissions denied) const;
   Tied tied_by(const packet::Interior::Tie& tie, const packet::Parsed& parsed,
                const packet::Digested& packet) const;
   Edit change_from(const packet::Parsed& entered, const packet::Digested& identity,
                    const packet::Parsed& left, const packet::Digested& packet) const;
 
-  void unpack(const Parcel& parcel, size_t from = 0, size_t to = SIZE_MAX);
+  void unpack_one(const Parcel& parcel, size_t index, uint64_t overtakes);
+  void unpack(const Parcel& parcel, size_t from = 0);
   void unpack_all();
   void unpack_stale(Nanos time);
   std::optional<Parcel> take_parcel(const packet::Parsed& first, const packet::Segmenter& merged, Nanos time);
@@ -79,6 +80,7 @@ class WitnessTies {
   Parcel* filling_ = nullptr;      // Its segments are entering,
   std::optional<Parcel> leaving_;  // and this one's are leaving.
   bool leaves_changed_ = false;
+  std::vector<uint8_t> segment_;
 };
 
 }  // namespace cw::tap
