@@ -24,6 +24,8 @@ Searching, families and translations are some forty small functions, each run fo
 | `reject` | 2,905 | **773** |
 | None, which is the floor | 537 | 624 |
 
+**On the real programs it was not enough.** [5 Gbit/s still read 0% clean](bugs/U36-bulk-traffic-first-seconds-overflow.md), with parcels and without. That program's frames are in the cache, and a ring's are not. No rate between 1 and 5 Gbit/s was tried on a quiet machine.
+
 ## Why it is safe
 
 - **No lookalikes.** A frame is a parcel only if its connection's translation and offsets are known, and its data lies past all that the connection has sent. So its segments' families are their own digests, which the log must say as they enter.
@@ -39,3 +41,6 @@ Searching, families and translations are some forty small functions, each run fo
 The `Interior` prefers the packet that nothing has overtaken, and a first segment that entered late overtook all. Of 1,800 further stories, four differed in more: new connections that sent only zeros were tied otherwise.
 So a first segment now overtakes only what truly entered before it. Unpacked segments still look as if they had entered later, which an honest function could also bring about.
 The test holds the logs equal byte for byte without twins, and the kinds of tie equal with them.
+
+In two of those four, the old code too failed to tie honest packets. The story's function shifts by exactly five segments, the witness has seen no SYN and has had no gap, and so a segment of zeros has another's numbers.
+The `Interior` assumes that this does not happen by chance. With a random shift the odds are about 2^-32 for each segment inside, so we filed no bug.

@@ -16,3 +16,8 @@ Bulk traffic's first seconds overflow the small ring, where 426 lost records onc
 **Since then** the large ring takes only [what spills](../a-shortcut-for-single-frames.md#spilling), and is made away from the reader's CPU. A first burst still finds only the small one.
 
 Most of those overflows were caused by [making the large ring](../making-rings-out-of-the-way.md). A NAT's witness takes 5.6 µs for each packet of a stream, so one core gives it about 2 Gbit/s.
+
+**Measured again** by another developer (a model), on [a quiet machine](../what-clients-keep.md). With no permissions, none of nine transfers at full speed lost a record.
+A witness with permissions now [ties a merged frame once](../parcels.md), which takes a quarter of the time with warm caches. **Yet 5 Gbit/s through `nat`, `normalize` and `reject` still read 0% clean, in three runs of three,** so this stays open.
+In one profile on a noisy machine, the witness that overflowed spent most on digests, and next on fresh pages for its logs, while its large ring was being made. In a chain with `nat` every tap digests a frame's segments one by one and fetches none ahead.
+To give `FieldCode::restate` the four-at-a-time way of plain TCP is the next step.

@@ -122,6 +122,9 @@ readings() {
 
 is_judged_past() { read_verdicts && (($(packets ".first_time > \"$1\"") > 0)); }
 
+# Until then a block may be open that began before some tap did.
+has_been_clean() { read_verdicts && (($(packets '.verdict == "clean"') > 0)); }
+
 measure() {
   local name
   for name in ${CLIENTS:-ping dns udp_64 tcp_1 tcp_16}; do
@@ -181,6 +184,7 @@ for ((round = 0; round < ${2:-3}; ++round)); do
     chainwitness=${builds[build]}
     start_build
     await_kernel_taps
+    await "a clean block" has_been_clean
     measure "$(if ((build == 0)); then echo tapped; else echo "other$build"; fi)"
     kill "$supervisor"
     wait "$supervisor"
