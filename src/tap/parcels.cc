@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "packet/bytes.h"
 #include "permit/change.h"
 
 namespace cw::tap {
