@@ -87,3 +87,36 @@ A change of ports wakes no ledger node and no verifier; each node had made a syn
 
 **The 42 moves** were not from live verifiers at all. With 2,400 servers there were 54, and the log shows that spares shed them. The zone had taken the leader, and the next knew no rates for that zone's chains, so it piled them on the first spares in the circle.
 Followers now hear every 3 s of the chains over 500 packets/s. The allowance that shrinks was real too, in the simulator, and now leaves the last of a crowd 3 s.
+
+## At full size, after those changes
+
+A developer (a model) ran each once on a quiet EPYC of 32 cores, with `--applies 4`, and with the two changes below. No older version was run in turn.
+
+| Run | Result |
+|---|---|
+| 6,000 servers | Joined in 8.8 s, and added the chains in 29.6 s. All 66,039 timed verdicts came within 2 s, and none was lost or wrong. |
+| Its lost zone | Current in 2.6 s, all claimed in 12.5 s, and **no needless move** |
+| Its killed verdict leader, and its restart of group 0 | The bench saw no followed chain behind. Why that is so much better than before is not traced. |
+| Its cold start | **10.0 s**, against a target of 5 |
+| 25,000 agents | Joined in 48 s. **The chains had not been added 166 s later**, and some live verifiers had been taken for dead. |
+
+**At 25,000 the limit is no longer the leader alone.** While chains were added, five product threads were 66 to 89% busy, which we take for group 0's replicas, and the machine 75 to 80%.
+Each replica applies every chain, and serves a fifth of the syncs. A chain is told to its five taps twice, when it is added and when it is placed, and each telling costs a sync and then another once it is saved. That is up to 20 syncs a chain, or 3.2 million beside 81,000 heartbeats a second.
+Placing a chain in the command that adds it would halve that. It was not built, since placement reads the leader's roster, which is not replicated.
+
+The leader's profile, at 3,000 servers and 19,200 chains on a loaded machine:
+
+| Work | Share of its thread |
+|---|---|
+| Applying commands | 21% |
+| Making news for gateways and ledger nodes | 14% |
+| Taking syncs, and making news for taps and verifiers | 21% |
+| Relayed heartbeats | 8% |
+| The controller | 5% |
+| Sockets and TLS, and the rest | 31% |
+
+Two things were mended. Each update was copied once by mistake, which was 7% of that profile. And each page for ledger nodes is now made once and not for each of them (`SharedNews`), which the trial above put at 11 s for 66 nodes. Neither gain was timed by itself.
+
+**The cold start is not a matter of size.** It took 12.2 s with 1,500 servers on 8 loaded cores. There the ledger nodes were running 2 to 5 s after the kill, and RocksDB's replay of its log led their profiles. At 6,000 the last was up 2.3 s after the first gateway.
+The rest is mostly the bench's own. It plays 250 servers on one thread, which spent about 5 s of CPU on their start, chiefly in OpenSSL, since it makes both ends of their local handshakes. Real servers would do that side by side.
+So this bench cannot show 5 s, and what a real fleet would take is not measured. Skipping RocksDB's flush at recovery was not tried: it changes what a torn log leaves behind, which the store's checks rely on.

@@ -21,3 +21,5 @@ cores. All were a chain's first, which had waited out its MAC. The test's stall 
 **Cost.** None.
 
 **Measured again,** once, with the spill threads in, on four cores of a busy machine: `bench cluster --attach kernel --rate 12600 --chains 20 --servers 3 --seconds 80 --seed 7310`. Of 9,409 verdicts 99.92% came within 2 s, and the slowest after 2.31 s. So it still shows.
+
+The same command after N6603's fix, on a full machine, had one of about 9,200 verdicts late, at 2.05 s. The wait was left as it is: `kCarryLimit` must outlast a block of 1.5 s, or a slow chain's next round could not carry its MAC.

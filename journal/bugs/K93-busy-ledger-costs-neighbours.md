@@ -23,7 +23,9 @@ That adds reports only while waits are 70 to 150 ms. A gateway dates a poll's an
 With two waits in place of three, a hopeless chain sent 273 reports where 200 are usual.
 The dating was taken out again, since it called stale data current ([N6601](N6601-leaders-clock-dates-polls.md)). The test passes without it.
 
-It stays open for the second way, which has no test and was not tried.
+A fourth looked at the second way. A verifier has at least two side threads, and no tenant gets over half, so one other tenant's steps delay none. `TwoThreads.K93_*` holds that; it passed at once. The long steps of two other tenants can still fill two threads.
+With two tenants' heavy chains on one verifier, on 32 quiet cores, every verdict came within 1.64 s in three runs: `bench cluster --servers 2 --verifier-pool 1 --chains 6 --max-chain-rate 100000 --rate 240000 --ledgers 3 --replicas 3 --seconds 15`.
+But each run had 4 to 6 spells of `behind`, of up to 1 s. They are not traced, and may be the chains' starts and ends. So it stays open.
 
 **Tests.** `Lagging.AnotherTenantsNewChainDoesNotHoldUpTheFeed`; it now binds the list to its tenant, as a ledger node's gate does.
 `BusyLedger.K93_AQuietChainStaysCurrentWhileOthersKeepTheThreadBusy` shows the first way.

@@ -11,4 +11,6 @@ Class: LATE
 
 It stays open until a run at that size shows it: `bench crowd --servers 25000 --chains 160000 --agents-only --faults tenth`. Each `apply` waits for its taps, so one batch at a time may still need over 60 s. `--applies 4` sends several.
 
+**Measured since,** [once each](../control-at-full-size.md#at-full-size-after-those-changes). A lost zone now moves none needlessly. With 25,000 servers and `--applies 4`, the chains had not been added after 166 s, so the first half stays open.
+
 **Tests.** `Placement.N1745_*` and `Silence.N1745_*` show the moves. None can show the time in CI.

@@ -12,6 +12,10 @@ Class: LATE
 **Our runs,** on four cores of a loaded machine. With 4,000 chains the heir asked 88,000 questions, and was over 5 s behind for 5 s. It skipped nothing, and told all 275 drops, but only 76% of the packets read clean.
 With 8,000, the verifier was twice over 5 s behind before the drain, so the trial did not reach it.
 
+**Again,** with 8,000 chains, after N6603's fix and on a full machine. On four cores it was behind before the drain. On eight it reached the drain, and had not caught up when our time limit ended the run, about 20 s later.
+The verifier's one thread was 65 to 99% busy for most of the run, with only 2,000 packets/s. Its profile is flat, led by `OwnedChain::complete_through` at 7%. So a replay has little room, whatever its length, and the cost of a quiet chain is the thing to mend first.
+Adding the chains also kept one tap's packet thread 60% busy for 30 s, since `Bindings::set_chain` and `Bindings::pack` each walk all of its bindings again and again.
+
 **Options, none built.** To pace the drain by chains would split a pair for many seconds, and its quiet chains would lose their carrier. More checkpoints during the overlap would shorten the replay, but add work just when the verifier has none to spare.
 A checkpoint that is saved only when a drain begins has neither fault, and needs the verifier to hear of its drain before the move.
 
