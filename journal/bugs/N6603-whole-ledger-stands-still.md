@@ -25,3 +25,4 @@ That covers a stream, a first read, and a gateway that starts after the standsti
 
 **Cost.** A gateway reads each group's clock once a second if nothing else has, and a poll has 25 bytes more. After a leader's standstill its quiet chains stay behind for up to about 3 s longer.
 A gateway that starts while a verifier is dead gives no age for its chains, as after an election.
+After an election a stream may stay behind for one report longer. In one run each of `bench crowd --servers 60 --chains 600`, readers were current 0.9 s after a killed verdict leader, against 0.5 s before, and 2.7 s after a restart of group 0, against 2.0 s.
