@@ -76,6 +76,8 @@ void add_plan_flags(CLI::App& command, Fleet& fleet) {
       .add_option("--port-changes", fleet.workload.port_changes,
                   "Guests that come or go each second, on each host that has chains")
       ->check(CLI::Range(0.01, 200.0));
+  command.add_flag("--ports-on-lone-servers", fleet.workload.ports_on_lone_servers,
+                   "Ports change only on hosts of one server");
   command.add_option("--big-hosts", fleet.big_hosts,
                      "How many of the hosts after the control hosts are larger than the rest");
   command.add_option("--big-share", fleet.big_share, "Each server on those gets this many times the load")

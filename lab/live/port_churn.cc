@@ -93,7 +93,7 @@ PortChurn::PortChurn(const Plan& plan, const std::string& host, MeasuredTime tim
   for (const ChainPlan& chain : plan.chains) {
     if (plan.servers[chain.servers[0]].host == host) chains.push_back(&chain);
   }
-  if (chains.empty()) return;
+  if (chains.empty() || !plan.changes_ports(host)) return;
   const double rate = plan.workload.port_changes;
   const auto workers = static_cast<uint32_t>(std::ceil(rate / kMostChangesOfAWorker));
   const size_t place = plan.shape.place_of(host);
