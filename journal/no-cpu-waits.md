@@ -29,16 +29,35 @@ A developer (a model) made these runs, on four cores of a shared machine at a lo
 
 A spin of up to 90 µs remains, for frames that are already leaving. It saves a barrier, and lets a parked flood catch up. A CPU spends at most a tenth of its time so, in each tagger.
 
+**One wait can be longer.** CPUs that add to one parking queue share its lock, and Linux spins for a holder whose virtual CPU is stolen. From 6.19, a CPU that is about to take that lock also adds for those that come meanwhile.
+A barrier must be back before its queue sends anything else, so it waits for that CPU, for up to 0.1 s. That is the lock's own risk, a few instructions earlier, and no ring can form. It takes a connection that adds from a second CPU while it is parked.
+With a limit of 90 µs, 11 noisy runs of 96 mixed ones ended in distrust for that reason on this virtual machine, though none was reordered.
+
 ## Runs
 
 | Test | Before | After |
 |---|---|---|
 | A connection beside two that keep moving, at both points | Reordered or distrusted, 2 of 2 | In order, no distrust |
+| Stretches of 400 of its packets that were reordered, in 150 s | 72 of 5,738, and 47 in silence | 0 of 4,759 |
 | Longest stop of its sender, with one tagger or two | 0.98 to 1.03 s, 4 of 4 | Within the test's 0.9 s |
 | Longest stop of the CPU that a connection moves to, in a stall of 0.2 s | 176 and 183 ms (a tester's runs) | 0.7, 1.1, 1.1, 2.4, 6.5 and 10 ms |
 | P9's stream, with one try | Distrusted in 5 of 26 at `tx` (a tester's runs) | No distrust |
 
-In P9's stream, 573 and 1,032 entries went through parking queues, barriers' polls included, beside about 46,000 frames.
+In P9's stream, 573 and 1,032 entries went through parking queues, barriers' polls included, beside about 46,000 frames. A flood of 200,000 that changed CPU 40 times had about 1,200, so it catches up.
+`waits_meet_faults.py` lost and reordered none of 1.9 million datagrams, in one run at `rx` and one with local senders at `tx`.
+
+`lab/netns/speed.sh` ran one TCP stream in turns with the old build, on cores that were far from idle. It shows no difference, and could show only a large one.
+
+| Run, in order | Untapped, Gbit/s | New: Gbit/s; clean | Old |
+|---|---|---|---|
+| 1, an early form | 6.3 | 3.0; 64% | 2.8; 100% |
+| 2, the same; the taps' rings overflowed | 8.4 | 6.7; 0% | 7.0; 0% |
+| 3 | 9.8 | 5.2; 100% | 2.6; 100% |
+| 4 | 7.0 | 2.4; 74% | 2.3; 42% |
+| 5, with the wait for a handover | 4.2 | 3.1; 100% | 3.1; 100% |
+| 6, the same | 8.0 | 5.6; 100% | 2.8; 100% |
+
+A stream of 1 Gbit/s read 97 to 100% clean in all six with the new build.
 
 ## What it costs
 
@@ -51,12 +70,15 @@ In P9's stream, 573 and 1,032 entries went through parking queues, barriers' pol
 
 - **A merged frame of 242 bytes made no barrier,** so it overtook. Nor did a tunnel's on Linux 6.12, which was [N3341](bugs/N3341-merged-tunnel-frame-begins-no-spell.md). That had cost only bits, and would now have cost order, so it is mended.
 - **Parked frames first ignored new spells,** so that the queue would drain sooner. One run of a TCP stream then read 36% `timing_noise`, and they now wait for their own spells. But the old build read as much in later runs on those crowded cores, so that may not have been the cause.
+- **On Linux 6.1 a barrier that was still merged got lost** ([N7001](bugs/N7001-merged-barrier-is-lost.md)).
+- **An outlet that was down lost a parked frame.** A barrier is now added only while all its queue's devices run.
 - **Linux 7.3 refuses a `txqueuelen` of 131,072,** so the limit is on an inner `pfifo`.
 - **[N6555](bugs/N6555-end-of-a-full-spell-is-overtaken.md) was no matter of waits at all.** A stall leaves a spell its plugs.
 
 ## What is left
 
 - A stall that outlasts the queue: [N7000](bugs/N7000-endless-stall-reorders.md).
-- Three races remain by the code. Each distrusts the chain, and none was seen. A batch may be split if `net.core.dev_weight` is lowered, or if a poll takes longer than its plug. A spell's queue may be run by its last owner's stale timer.
-  From Linux 6.19 one CPU adds to a queue for others that race with it, so a barrier is put back late if that one stalls for 90 µs between two instructions.
+- A batch may be split if `net.core.dev_weight` is lowered, or if a poll takes longer than its plug. If another CPU then sends the rest, the chain is distrusted. That was not seen.
+- **Linux ran a spell's `tx` queue on a CPU that was not its owner,** four or five times in some 250 runs, and in none of 220 later ones. In the one case that we caught, the test did not use that CPU. The cause was not found, and no packet was reordered.
+  The queue now becomes that CPU's, and the chain is distrusted if earlier frames were not yet through. By the code, a frame that its owner handles in just that moment could still pass unnoticed.
 - Floods from more CPUs than there are parking queues share one, which sends on one CPU at a time. They would catch up only in a lull. That was not tried, nor were real cards.
