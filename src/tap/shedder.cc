@@ -157,9 +157,8 @@ void Shedder::look(Nanos now, std::span<const Load> loads) {
   }
 }
 
-// Takes the busiest chain of whichever tenant then needs most. A chain is covered only if all its taps watch
-// it, and with one order those that cut by themselves still keep the same ones. Once no more is watched than
-// the tap seemed `able` to, only the first of them gives more.
+// Takes from whichever tenant then needs most: its smallest chain that is enough, or else its busiest. Once
+// no more is watched than the tap seemed `able` to, only the first of them gives more.
 void Shedder::cut(double watched, double able, Nanos now) {
   struct Tenant {
     double need = 0;     // Of its watched chains,
@@ -202,7 +201,9 @@ void Shedder::cut(double watched, double able, Nanos now) {
       continue;
     }
     Tenant& tenant = busiest->second;
-    const auto [need, id] = tenant.chains.extract(std::prev(tenant.chains.end())).value();
+    auto chosen = tenant.chains.lower_bound({excess, 0});
+    if (chosen == tenant.chains.end()) --chosen;
+    const auto [need, id] = tenant.chains.extract(chosen).value();
     tenant.need -= need;
     excess -= need;
     shed_.insert(id);
@@ -211,7 +212,7 @@ void Shedder::cut(double watched, double able, Nanos now) {
   }
 }
 
-// The tenants that send least come back first, and of each the chains that do.
+// The tenants that send least come back first, and of each the busiest chains that fit.
 void Shedder::admit(double watched, Nanos now) {
   std::map<std::string_view, double> demands;
   for (const auto& [id, chain] : chains_) demands[chain.load.tenant] += chain.rate;
@@ -221,7 +222,7 @@ void Shedder::admit(double watched, Nanos now) {
     if (now >= chain.shed_at + kShortestSpan) waiting.push_back(&chain);
   }
   std::ranges::stable_sort(
-      waiting, {}, [&](const Chain* chain) { return std::pair(demands[chain->load.tenant], chain->rate); });
+      waiting, {}, [&](const Chain* chain) { return std::pair(demands[chain->load.tenant], -chain->rate); });
   for (const Chain* chain : waiting) {
     if (watched + chain->rate > room_) continue;
     watched += chain->rate;

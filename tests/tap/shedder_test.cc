@@ -89,19 +89,6 @@ TEST_F(Shedding, K85_TakesOnlyFromTheBusiestTenantThoughAnothersChainIsBusierTha
   EXPECT_THAT(ever_shed, testing::AllOf(testing::Not(IsEmpty()), testing::Each(testing::Lt(16))));
 }
 
-// A chain is covered only if all its taps watch it.
-TEST_F(Shedding, K56_NodesWithMoreRoomKeepAllThatOthersDo) {
-  for (capacity = 300'000; capacity > 100'000; capacity -= 17'000) {
-    shedder = Shedder(1);
-    backlog = 0;
-    offer(380'000);
-    run(20 * kSecond);
-    const std::set<ChainId>& shed = shedder.shed();
-    ASSERT_THAT(shed, testing::Not(IsEmpty()));
-    EXPECT_EQ(*shed.rbegin() + 1, shed.size()) << capacity << ": they are not the busiest";
-  }
-}
-
 // A ring is read in order, so the lag goes on growing after a cut, until the packets from before it are
 // through.
 size_t cuts_of_ring(double room) {
