@@ -34,8 +34,9 @@ class KernelShedding {
  private:
   Programs programs_;
   std::map<ChainId, std::string> tenants_;
-  // A cut leaves a quarter of the time to the server's verifier. A flood fills a ring in a fifth of a second.
-  tap::Shedder shedder_{0.75, 3};
+  // A cut leaves over half of the time to the server's verifier, which must also read what the other taps go
+  // on logging. A flood fills a ring in a fifth of a second.
+  tap::Shedder shedder_{0.45, 3};
   // Since the shedder last looked. Whatever waits then has waited for the tap's nap, and that is no lag.
   bool has_caught_up_ = true;
 };

@@ -99,6 +99,16 @@ TEST_F(ShedChain, N4000_IsCurrentWhenItsTapsTakeItBack) {
   EXPECT_THAT(chain.findings(), IsEmpty());
 }
 
+TEST_F(ShedChain, StaysCurrentWhileOneTapShedsItAndWhenThatEnds) {
+  flood(kSecond);
+  overloaded = {kIds};
+  flood(4 * kSecond);
+  overloaded = {};
+  flood(2 * kSecond);
+  EXPECT_LT(most_lag, 2 * kSecond);
+  EXPECT_THAT(chain.findings(), IsEmpty());
+}
+
 TEST_F(ShedChain, N5250_HasTheDropsBeforeTheFloodedTapsTold) {
   flood(kSecond);
   overloaded = {2, 3, 4};
