@@ -71,6 +71,8 @@ At 1.3 times the load (`--rate 130000 --share 0.46`), two runs covered 40 and 35
 
 ## Junk
 
+No tap joins any more, and [the figures have changed with that](packets-that-some-taps-log.md). This section has the rules before.
+
 All of a chain's taps used to shed it together. So junk that overloaded the exit blinded the links before its own ([N5250](bugs/N5250-junk-blinds-taps-before-its-link.md)).
 The runs below are single ones of 14 s with `--share 0.46`. The machine was so full that the lab's jitter was 9 to 28 ms, so only their recovery means anything.
 

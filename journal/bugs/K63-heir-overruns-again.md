@@ -26,3 +26,5 @@ gives each step a fixed long time; it shows the outcome, not the cause.
 
 **Measured again,** once, with the spill threads in: `--flows 250000 --rate 500000 --log-mib 12`. Most chains were current 2.5 s after the claim, but six were behind for 6 s, while the heir asked 15,000 questions. No deed was told that was not done.
 Readers were behind even before the kill with logs so short, so this neither shows the bug nor closes it.
+
+[Parking](../packets-that-some-taps-log.md) makes the packets above a blind tap cheap. This bench was not run with it.

@@ -18,3 +18,5 @@ A typical server covered 26,960 to 27,499 packets/s a core, against 24,594 to 28
 At a060656f two runs on such a machine kept 97.7 and 99.87%, so the target is still missed at times. The third was in the round of [N3302](N3302-one-round-of-benchmarks-was-wrong.md).
 
 [N4000's fix](../overloaded-server.md#in-turns) has later runs, on a harder bench. Some kept only 68 to 98%, so this stays open.
+
+Since taps shed apart, the neighbours keep 99% only with a deeper cut ([the runs](../packets-that-some-taps-log.md#on-an-overloaded-server)).

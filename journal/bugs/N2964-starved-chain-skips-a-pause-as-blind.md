@@ -32,3 +32,5 @@ Some limit must stay: without one a chain that never catches up gets no verdict 
 That was not tried, since a flood's steps would then compete with other tenants' light chains.
 
 **Tests.** `Flood.N2964_*` and `CatchUp.GoesOnAfterABurst*` failed without the new rule. No test checks the CPU time. `Flood.Open_N2964_*` shows what is left.
+
+A link now [parks](../packets-that-some-taps-log.md) what a tap does not log, so those packets leave no halves. The script was not run again on a starved server, and the open test, whose steps take a fixed time, cannot show it.
