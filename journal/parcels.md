@@ -26,6 +26,17 @@ Searching, families and translations are some forty small functions, each run fo
 
 **On the real programs it was not enough.** [5 Gbit/s still read 0% clean](bugs/U36-bulk-traffic-first-seconds-overflow.md), with parcels and without. That program's frames are in the cache, and a ring's are not. No rate between 1 and 5 Gbit/s was tried on a quiet machine.
 
+## Digests in a chain with `nat`
+
+Such a chain's taps had been left out when plain TCP got its [four digests at a time](cheaper-taps.md#packets), which also fetch ahead. They now use it. Here the same program flushed each frame from the cache first.
+
+| ns a packet, three runs in turns | Parcels alone | And this |
+|---|---|---|
+| `nat`, `normalize`, `reject` | 1,347; 1,329; 1,308 | 1,242; 1,289; 1,202 |
+| No permissions, in that chain | 877; 904; 857 | 660; 673; 675 |
+
+The first gains little, since copying or comparing a parcel has fetched its bytes already.
+
 ## Why it is safe
 
 - **No lookalikes.** A frame is a parcel only if its connection's translation and offsets are known, and its data lies past all that the connection has sent. So its segments' families are their own digests, which the log must say as they enter.

@@ -19,5 +19,5 @@ Most of those overflows were caused by [making the large ring](../making-rings-o
 
 **Measured again** by another developer (a model), on [a quiet machine](../what-clients-keep.md). With no permissions, none of nine transfers at full speed lost a record.
 A witness with permissions now [ties a merged frame once](../parcels.md), which takes a quarter of the time with warm caches. **Yet 5 Gbit/s through `nat`, `normalize` and `reject` still read 0% clean, in three runs of three,** so this stays open.
-In one profile on a noisy machine, the witness that overflowed spent most on digests, and next on fresh pages for its logs, while its large ring was being made. In a chain with `nat` every tap digests a frame's segments one by one and fetches none ahead.
-To give `FieldCode::restate` the four-at-a-time way of plain TCP is the next step.
+In one profile on a noisy machine, the witness that overflowed spent most on digests, and next on fresh pages for its logs, while its large ring was being made. In a chain with `nat` every tap digested a frame's segments one by one, and fetched none ahead.
+They now go [four at a time](../parcels.md#digests-in-a-chain-with-nat), and 5 Gbit/s was not run again after that.
