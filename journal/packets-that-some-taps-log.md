@@ -35,7 +35,7 @@ We first parked whenever a link held 100 packets. That took in slow chains, and 
 
 ## On an overloaded server
 
-`bench overload --rate 200000` on eight cores, with a share of 0.33 to 0.34, for 16 s (the first row for 20). Single runs, not in turns. The lab's jitter was 0.6 to 1.1 ms, and none had a wrong verdict.
+`bench overload --rate 200000` on eight cores, with a share of 0.33 to 0.34, for 16 s (the first row for 20). Single runs, not in turns. The lab's jitter was 0.6 to 1.1 ms but in the last, and none had a wrong verdict.
 
 | | Coverage | Neighbours | Recovery |
 |---|---|---|---|
@@ -48,6 +48,8 @@ We first parked whenever a link held 100 packets. That took in slow chains, and 
 | That, without the early steps, and counting shed chains at once | 0.2% | 8% | 11.2 s |
 | Parking, one share, one order, early steps only for a backlog, and shed chains always on side threads | 3.1% | 86% | 13.5 s |
 | And a cut leaves 45% of what the tap could log, not 75% | 3.8% | 99.8% | 12.1 s |
+| **That without the one order, as it is now** | 2.7% | 99.9% | 12.3 s |
+| The same again, with 3.1 ms of jitter; the neighbours' loss was `timing_noise` | 4.7% | 80% | 12.0 s |
 
 The one order was committed and reverted ("Shed a tenant's chains in one order at every tap"). Five more runs had 4 to 27 ms of jitter or lost their core, and say nothing, but one showed [N7051](bugs/N7051-count-dates-drop-at-lapses-end.md).
 

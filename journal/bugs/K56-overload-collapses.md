@@ -20,4 +20,4 @@ the lab's own jitter left 4% [with no overload at all](../shedding.md#the-second
 
 A [second cut on top of the first](../overloaded-server.md#one-cut) is mended (`ShedRing.K56_*`). 40% is still missed.
 
-**Worse since [N5250's fix](N5250-junk-blinds-taps-before-its-link.md).** Taps now shed apart, and the server covers about 4% and recovers in 12 s. [The runs and the floor](../packets-that-some-taps-log.md#on-an-overloaded-server).
+**Worse since [N5250's fix](N5250-junk-blinds-taps-before-its-link.md).** Taps now shed apart, and the server covers 3 to 5% and recovers in 12 s. [The runs and the floor](../packets-that-some-taps-log.md#on-an-overloaded-server).

@@ -20,3 +20,5 @@ The bug costs coverage and gives no wrong answer: the backlog gets its record.
 gives each step a fixed long time; it shows the outcome, not the cause.
 
 **Cost.** None.
+
+**Measured again,** with seeds 1 and 3 on three busy cores. Each passed, skipped nothing, and had one spell in which a chain was only [counted](../../src/verify/counting.md). That spell's blocks are still `tap_blind`, so this stays open.

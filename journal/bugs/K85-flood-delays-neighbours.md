@@ -23,3 +23,5 @@ In two later runs of the command above, on five cores of a machine whose load wa
 **Test.** `Shedding.Open_K85_N2924_*` shows on a model that a flood's backlog makes others late before anything is shed.
 
 **Cost.** Beside a tenant of 20,000 packets/s, the carrier may be a chain that holds more packets.
+
+With [parking](../packets-that-some-taps-log.md), one run of the command above on four cores had the neighbours' slowest verdict after 2.5 s, against 1.8 s before the flood, and 2.8 s just after it.

@@ -67,7 +67,7 @@ class ShedLogs {
  private:
   void give(Core& core, Nanos from) const {
     const auto has_it = [&](const auto& spell) { return spell.first <= from && from < spell.second; };
-    for (uint8_t point = 0; point < passages_.size(); ++point) {
+    for (const uint8_t point : std::views::iota(size_t{0}, passages_.size())) {
       std::vector<Sighting> sightings;
       const auto& all = passages_[point];
       for (const auto& [time, name] :
