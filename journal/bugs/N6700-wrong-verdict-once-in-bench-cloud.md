@@ -22,7 +22,7 @@ Class: TEST
 | Seven real runs, with `--changes 4` and `--tamper` 0.01 or 0.02, beside builds | 3,160 | 36,978 | 2, both of the second kind |
 | 313 minutes of the same story in simulated time | 31,702 | 166,905 | 2 of the first kind, 3 of the second, 1 of the third |
 
-All eight went with the new checker, or were traced by hand to its search. None was the product's. At the bench's own rate of deeds, the only alarm in 117 simulated minutes was of the first kind, so that is the likeliest.
+The six simulated ones go with the new checker, and we traced the two real ones by hand to its pairing. None was the product's. With the new checker, 751 more simulated minutes (75,618 changes, 352,624 deeds) had no alarm. At the bench's own rate of deeds, the only alarm in 117 simulated minutes was of the first kind, so that is the likeliest.
 
 **Wrong guess.** We expected a race at a port's birth. Reading for one found [N7200](N7200-tagger-complete-beyond-its-audit.md). That leaves a block of unknown contents, which this run did not have.
 
