@@ -32,20 +32,31 @@ class MissingPackets {
 
   // Pairs at most so many extra packets, the oldest halves first, and returns how many.
   int64_t pair(size_t hop, Time left, int64_t packets) {
-    int64_t unpaired = packets;
-    const auto take_from = [&](size_t from, bool even_if_lent) {
+    // Offers each entry in reach what is still wanted, and returns what none took.
+    const auto take_from = [&](size_t from, int64_t wanted, const auto& take) {
       for (auto& [since, each] : hops_[from]) {
-        if (since > left.hi || unpaired == 0) return;
-        if (each.by + reach_ < left.lo) continue;
-        const int64_t free = each.dropped + each.owed - each.paired - (even_if_lent ? 0 : each.lent);
-        const int64_t taken = std::clamp<int64_t>(free, 0, unpaired);
-        (from == hop ? each.paired : each.lent) += taken;
-        unpaired -= taken;
+        if (since > left.hi || wanted == 0) break;
+        if (each.by + reach_ >= left.lo) wanted -= take(each, wanted);
       }
+      return wanted;
     };
-    take_from(hop, false);
-    take_from(hop, true);
-    for (size_t other = 0; other < hops_.size(); ++other) take_from(other, false);
+    const auto lend = [](Missing& each, int64_t wanted) {
+      const int64_t taken = std::clamp<int64_t>(each.unpaired() - each.lent, 0, wanted);
+      each.lent += taken;
+      return taken;
+    };
+    // A loan that this displaces moves to a later half. So those that stay unpaired are in reach longest.
+    int64_t displaced = 0;
+    int64_t unpaired = take_from(hop, packets, [&](Missing& each, int64_t wanted) {
+      const int64_t taken = std::clamp<int64_t>(each.unpaired(), 0, wanted);
+      each.paired += taken;
+      const int64_t moved = std::clamp<int64_t>(each.lent - each.unpaired(), 0, std::min(each.lent, taken));
+      each.lent -= moved;
+      displaced += moved;
+      return taken;
+    });
+    take_from(hop, displaced, lend);
+    for (size_t other = 0; other < hops_.size(); ++other) unpaired = take_from(other, unpaired, lend);
     return packets - unpaired;
   }
 
@@ -71,6 +82,8 @@ class MissingPackets {
     int64_t owed = 0;
     int64_t paired = 0;  // On their own hop.
     int64_t lent = 0;    // To others.
+
+    int64_t unpaired() const { return dropped + owed - paired; }
   };
 
   Missing& at(size_t hop, Time entered) {

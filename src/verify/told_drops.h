@@ -56,6 +56,16 @@ struct ToldDrops {
     return take(alone, hop | kByCount, from - kAloneReach, until - decide::kStallLimit, count);
   }
 
+  // A core has told a packet as changed into one that came out by `until`. If that may be a late one which a
+  // count has told, the first may come out yet, and is listed in its place.
+  void note_change(size_t hop, Nanos entered_by, Nanos until) {
+    const bool was_told = std::any_of(
+        ahead.lower_bound({entered_by, 0}), ahead.lower_bound({std::max(until, entered_by) + kServes, 0}),
+        [&](const auto& each) { return each.first.second == (hop | kInjected) && each.second > 0; });
+    if (was_told || take_alone(hop, until, until, 1) > 0)
+      add_alone(hop | kByCount, std::min(entered_by, until - decide::kStallLimit - kAloneGrain), 1);
+  }
+
   static int64_t take(Counts& counts, size_t key, Nanos from, Nanos until, int64_t count) {
     int64_t taken = 0;
     for (auto each = counts.lower_bound({from, 0}); each != counts.end() && each->first.first <= until;
