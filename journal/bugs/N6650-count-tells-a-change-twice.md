@@ -37,7 +37,7 @@ The list first had a line for each tick, which broke the bound on an idle chain'
 
 **Not chosen.** The saved core has its told halves, and a count could read them there with no new field. But a checkpoint sheds them, and so does a core that is short of memory, which is just when a chain is counted.
 
-**The price,** besides the one above. A drop that a count finds may be marked as a sequel, if its hop injected a packet within about 4 s of it and before the count. A count pairs no halves that are over 10 s apart.
+**The price,** besides the one above. A drop that a count finds may be marked as a sequel, if its hop injected a packet within about 4 s of it and before the count. A count paired no halves that were over 10 s apart, until [N7451](N7451-very-late-packet-counted-twice.md).
 
 **Sweep.** 1,200 seeds of the same story pass. The bench's own run cannot be traced, and the sweep has no full ring and no shedding.
 

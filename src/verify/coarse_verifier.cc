@@ -31,8 +31,8 @@ constexpr Nanos kSeamWidth = 2 * kClockError;
 // inside, and on most hops no other of its time is.
 constexpr Nanos kExtraWaits = 400 * kMillisecond;
 
-// A packet that comes out within so many times its limit is a sequel of its drop.
-constexpr int kHoldsOfALatePacket = 3;
+// A packet that comes out of another hop within so many times its limit is a sequel of its drop.
+constexpr int kHoldsOfADetour = 3;
 
 // The next count reads from so long before the last report, so that it misses nothing after it.
 constexpr Nanos kRunUp = 500 * kMillisecond;
@@ -67,7 +67,7 @@ CoarseVerifier::CoarseVerifier(const recover::Span& span, const Checkpoint& save
     hold_ = std::max(hold_, kStallLimit + change.chain->max_delay_us() * kMicrosecond + kShortStall);
   }
   add_hops(span, bytes);
-  missing_ = MissingPackets(hops_.size(), kHoldsOfALatePacket * hold_);
+  missing_ = MissingPackets(hops_.size(), kHoldsOfADetour * hold_);
   const Marks marks = steering_ ? steering_->marks_in(~Envelope{0}) : 0;
   for (const Layout::Source& listed : layout_.sources()) {
     Source& source = sources_.emplace_back(Source{.id = listed.id, .wanted = {marks}});

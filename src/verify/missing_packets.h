@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "decide/limits.h"
 #include "decide/transit.h"
 
 namespace cw::verify {
@@ -19,7 +20,7 @@ class MissingPackets {
 
   MissingPackets() = default;
 
-  // An extra packet may leave `reach` after its other half entered.
+  // An extra packet may leave `reach` after its other half entered another hop. Its own may keep it longer.
   MissingPackets(size_t hops, Nanos reach) : hops_(hops), reach_(reach) {}
 
   void add_dropped(size_t hop, Time entered, int64_t packets) { at(hop, entered).dropped += packets; }
@@ -36,7 +37,7 @@ class MissingPackets {
     const auto take_from = [&](size_t from, int64_t wanted, const auto& take) {
       for (auto& [since, each] : hops_[from]) {
         if (since > left.hi || wanted == 0) break;
-        if (each.by + reach_ >= left.lo) wanted -= take(each, wanted);
+        if (each.by + (from == hop ? own_reach() : reach_) >= left.lo) wanted -= take(each, wanted);
       }
       return wanted;
     };
@@ -72,7 +73,7 @@ class MissingPackets {
   // No extra packet that is still to be paired left before this.
   void forget_before(Nanos time) {
     for (auto& hop : hops_)
-      std::erase_if(hop, [&](const auto& each) { return each.second.by + reach_ < time; });
+      std::erase_if(hop, [&](const auto& each) { return each.second.by + own_reach() < time; });
   }
 
  private:
@@ -85,6 +86,8 @@ class MissingPackets {
 
     int64_t unpaired() const { return dropped + owed - paired; }
   };
+
+  Nanos own_reach() const { return std::max(reach_, decide::kLateLimit); }
 
   Missing& at(size_t hop, Time entered) {
     Missing& missing = hops_.at(hop)[entered.lo];

@@ -25,8 +25,7 @@ struct ToldDrops {
   static constexpr Nanos kInjectionsReach = tap::kMaxRunTime + 100 * kMillisecond;
   // One of those serves for a deed of up to so long before its time, which is rough.
   static constexpr Nanos kServes = 600 * kMillisecond;
-  // A count pairs no two halves that are further apart.
-  static constexpr Nanos kAloneReach = 10 * kSecond;
+  static constexpr Nanos kAloneReach = decide::kLateLimit;
   static constexpr Nanos kAloneGrain = 250 * kMillisecond;
 
   using Counts =

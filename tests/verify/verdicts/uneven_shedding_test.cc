@@ -230,6 +230,7 @@ class Story {
     const std::string& address = chain_.tap(place).address();
     switch (random_.pick(0, 2)) {
       case 0:
+        cuts_.push_back({place, chain_.world.now() + time, chain_.world.now() + time + lasts});
         at(time, fmt::format("cut off {}", place), [&] { chain_.world.network().isolate(address); });
         return at(time + lasts, "rejoin", [&] { chain_.world.network().rejoin(address); });
       case 1:
@@ -245,9 +246,15 @@ class Story {
     }
   }
 
+  bool is_tap_unheard() const {
+    return std::ranges::any_of(cuts_, [&](const Spell& cut) {
+      return cut.from < restarted_at_ + kSecond && chain_.world.now() < cut.until + 2 * kSecond;
+    });
+  }
+
   // A verifier that has yet to hear its taps' clocks would skip the backlog, and count nothing.
   void give_up() {
-    if (chain_.world.now() < restarted_at_ + kSecond)
+    if (chain_.world.now() < restarted_at_ + kSecond || is_tap_unheard())
       return chain_.world.after(kSecond, [this] { give_up(); });
     chain_.verifier->after(0,
                            [this] { chain_.verifier->program<SimVerifier>()->service.give_up_backlog(1); });
@@ -260,6 +267,7 @@ class Story {
   PlayedChain chain_;
   std::array<Habit, kLinks.size()> habits_{};
   std::vector<Spell> spells_;
+  std::vector<Spell> cuts_;
   std::vector<Deed> deeds_;
   std::set<Datagram> harmed_;
   Nanos restarted_at_ = 0;
@@ -287,6 +295,26 @@ TEST(UnevenShedding, NorAmidRoughFaults) {
 
 TEST(UnevenShedding, N7450_ALatePacketIsCountedOnceAfterACount) {
   for (const uint64_t seed : {78, 458, 478, 482}) check(seed);
+}
+
+// A core or a count tells the drop, and a count or a core sees the packet come out.
+TEST(VeryLatePacket, N7451_IsCountedOnceAcrossACount) {
+  for (const Nanos hold : {15 * kSecond, 29 * kSecond}) {
+    for (const Nanos counted_at : {kSecond, 8 * kSecond, hold - 2 * kSecond}) {
+      PlayedChain chain;
+      chain.play = [&](size_t hop, const Datagram& datagram) {
+        if (hop != 2 || PlayedChain::serial(datagram) != 1000) return false;
+        chain.deliver(hop, datagram, hold);
+        chain.verifier->after(counted_at,
+                              [&] { chain.verifier->program<SimVerifier>()->service.give_up_backlog(1); });
+        return true;
+      };
+      chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, kApart, hold + 15 * kSecond);
+      PlayedChain::Counts told = chain.findings();
+      EXPECT_EQ(told["drop firewall>ids"], 1) << hold << " " << counted_at;
+      EXPECT_EQ(told["inject firewall>ids"], 0) << hold << " " << counted_at;
+    }
+  }
 }
 
 }  // namespace
