@@ -43,3 +43,5 @@ To leave that out, one must trust the last verdict's date, which a step of the w
 **Seed 2725116934039819 again.** New polls and runs moved its story, and it read `identical_copies` though no copy was harmed. A developer (a model) traced it. A stream of 348 copies lasted 0.897 s, and the firewall blocked its last seven.
 `Rebuilder` looked for repeats only among the packets that passed, so it did not fetch their run, and its wide bounds stretched the stream past `kLongestCopies`. That rule is older than the change.
 Now a run is also fetched if it lists two identical packets as absent, which clears the seed. A lone blocked copy still is not noticed, and the cost under a flood of blocked copies was not measured.
+
+**[A later sweep](../a-hundred-thousand-seeds.md)** had 13 in 91,000 seeds. Two of the six that were read follow an `unchecked_change` of [N5202](N5202-two-seeds-read-unknown.md). The rest were not traced, such as 7200000012293, 7200000012767 and 7300000008861.

@@ -14,3 +14,5 @@ Class: CAUTIOUS
 Nothing harmed is vouched for, and no honest hop is accused. Either the overflow's count lasts longer than it need, or the audit allows it less than the manual does.
 
 **Test.** `Simulations.Open_N4300_*`, which is expected to fail.
+
+**[A later sweep](../a-hundred-thousand-seeds.md)** had none beside an overflow in 91,000 seeds. In 7200000002468, on ebd9b0e1, an injection that waited in a paused witness has no finding, and its time reads `no_evidence` after three moves. It was not traced.

@@ -11,3 +11,7 @@ Class: CAUTIOUS
 | `simulate --seed 777008 --spare-taps` | A link alters two packets just before an honest function, in a burst of new keys. Some blocks read `unchecked_change` there, as in [N4662](N4662-flagged-frame-seen-out-of-order.md). We guess that the packets entered under one key and left under the next. |
 
 **Test.** None, since each change of the nodes' calls moves the seeds.
+
+**Since.** [A sweep](../a-hundred-thousand-seeds.md) had 12 of the second kind in 91,000 seeds. The four that were read have passive taps and a changed packet above the function, and no new key is needed.
+One cause, by the code, is the simulator's. It logged a plain copy of a flagged frame as leaving before it entered, and the witness refused it. It now keeps the order of later copies too.
+Six seeds still show it, such as 7200000014308. We guess that there the plain copy came just before the flagged one.
