@@ -3,7 +3,6 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 
-#include "base/prefetch.h"
 #include "decide/input.h"
 #include "verify/carry.h"
 #include "verify/dark_ends.h"
@@ -52,7 +51,7 @@ struct Block {
   decide::Place begin = INT64_MAX;
   decide::Place end = INT64_MAX;
 
-  std::optional<Connection> connection;
+  std::unique_ptr<Connection> connection;
   std::unique_ptr<Notes> notes;  // Most blocks have none.
   // The pool's, if the chain has a switched link: how many packets each connection has in it.
   std::unique_ptr<boost::unordered_flat_map<Tag, uint32_t>> by_connection;
@@ -102,18 +101,9 @@ struct Round {
   size_t decided = 0;
   uint64_t verdicts = 0;  // That this verifier has given for it.
 
-  // A large round's blocks lie all over the memory. So a walk calls this with each place that it comes to.
-  void prefetch_after(size_t place) const {
-    constexpr size_t kAhead = 8;
-    if (place + kAhead < blocks.size())
-      prefetch<sizeof(Block) + kCacheLine / 2>(blocks[place + kAhead].get());
-  }
-
   // A connection's own block.
   Block* find(Tag tag) {
-    if (indexed == 0) index.reserve(blocks.size());
     for (; indexed < blocks.size(); ++indexed) {
-      prefetch_after(indexed);
       Block* block = blocks[indexed].get();
       if (block != pool) index[block->closed.tag] = block;
     }
