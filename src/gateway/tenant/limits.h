@@ -60,8 +60,10 @@ inline constexpr Nanos kWorkPerLedgerByte = 50;
 inline constexpr size_t kStreamBacklogBytes = 2 << 20;
 inline constexpr size_t kTenantBacklogBytes = 64 << 20;
 
-// All of a tenant's streams together.
+// All of a tenant's streams together. What open streams leave unused, as while their verifier is down, lets
+// them go at twice that rate afterwards.
 inline constexpr size_t kTenantStreamBytesPerSecond = 100'000'000;
+inline constexpr size_t kTenantStreamBytesSaved = 200'000'000;
 
 // Polls and streams' turns keep to multiples of this, so that a quiet gateway wakes once for all of them.
 inline constexpr Nanos kPollEvery = 50 * kMillisecond;

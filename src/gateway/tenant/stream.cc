@@ -9,8 +9,8 @@ namespace {
 
 // Streams take turns, so that thousands of status lines do not hold up the thread in one burst.
 constexpr Nanos kTurn = 10 * kMillisecond;
-constexpr uint64_t kTurnsPerTick = 10;
-constexpr Nanos kTickEvery = kTurn * kTurnsPerTick;
+constexpr Nanos kTickEvery = StreamAllowance::kTick;
+constexpr uint64_t kTurnsPerTick = kTickEvery / kTurn;
 constexpr uint64_t kTurnsPerPoll = kPollEvery / kTurn;
 constexpr size_t kFewStreams = 500;  // So many take those turns at once, unless a status is running out.
 constexpr uint64_t kTicksPerStatus = 4;
@@ -22,7 +22,7 @@ constexpr size_t kFlushesAtOnce = 8;  // For each tenant.
 
 bool Stream::blocked() const {
   return backlog_ > (use_->backlog > kTenantBacklogBytes ? 0 : kStreamBacklogBytes) ||
-         use_->spent > kTenantStreamBytesPerSecond / (kSecond / kTickEvery);
+         use_->allowance.is_spent();
 }
 
 const control::Directory& Stream::directory() const { return streams_->directory_; }
@@ -190,7 +190,7 @@ void Streams::take_turn(uint64_t turn) {
   if (turn == 0) {
     if (!streams_.empty()) end_unauthorised();
     drop_closed();
-    for (auto& [tenant, use] : use_) use.spent = 0;
+    for (auto& [tenant, use] : use_) use.allowance.end_tick(use.streams > 0);
   }
   const Nanos now = runtime_.now();
   if (now >= next_check_ && ledger::is_behind(synced_at(), now)) {

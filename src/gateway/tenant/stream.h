@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/tenant/answers.h"
+#include "gateway/tenant/stream_allowance.h"
 
 namespace cw::node::tenant {
 
@@ -13,7 +14,7 @@ struct StreamUse {
   size_t chains = 0;
   size_t backlog = 0;
   std::deque<std::shared_ptr<Stream>> unflushed;
-  size_t spent = 0;  // Bytes, or their worth in other work, in this tick.
+  StreamAllowance allowance;
 };
 
 // A response that goes on, one JSON object a line.
@@ -29,7 +30,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
 
   // The reader is slow, or its tenant has had its share, so it is to get nothing more for now.
   bool blocked() const;
-  void spend(size_t bytes) { use_->spent += bytes; }
+  void spend(size_t bytes) { use_->allowance.spend(bytes); }
 
   void begin();
   void write(std::string_view lines);
