@@ -24,7 +24,10 @@ const Connection* ConnectionCache::find(ChainId chain, FlowId id, Rows& rows, si
 
 void ConnectionCache::prefetch(ChainId chain, FlowId id) const {
   const auto found = newer_.find({id.log, bucket_of(id).flow, chain});
-  if (found != newer_.end()) cw::prefetch<sizeof(Connection)>(found->second.at(presence_bit(id)));
+  const Connection* connection = found != newer_.end() ? found->second.at(presence_bit(id)) : nullptr;
+  if (connection == nullptr) return;
+  cw::prefetch(connection);
+  cw::prefetch(&connection->vlans.back());  // Most lie in two cache lines.
 }
 
 const Connection* ConnectionCache::Bucket::at(uint64_t bit) const {

@@ -1,6 +1,7 @@
 #include "ledger/page.h"
 
 #include "base/permissions.h"
+#include "ledger/quick_varint.h"
 
 namespace cw::ledger {
 namespace {
@@ -177,16 +178,19 @@ void PageWriter::add(const Verdict& verdict) {
   if (count_++ == 0) out.fixed(kPageVersion, 1);
   const uint8_t flags = flags_of(verdict, context_);
   const uint64_t first_time_us = to_microseconds(verdict.first_time);
-  out.fixed(flags, 1);
+  std::array<char, 1 + sizeof(LogId) + 6 * kVarintRoom> head;
+  char* end = head.data();
+  *end++ = static_cast<char>(flags);
   if ((flags & kHasSource) != 0) {
-    out.fixed(verdict.log, sizeof(LogId));
-    out.varint(verdict.settings_version);
+    std::memcpy(end, &verdict.log, sizeof(LogId));
+    end = put_varint(end + sizeof(LogId), verdict.settings_version);
   }
-  out.zigzag(difference(verdict.flow, context_.flow));
-  out.zigzag(difference(verdict.block, context_.block));
-  out.varint(verdict.packets);
-  out.zigzag(difference(first_time_us, context_.first_time_us));
-  out.zigzag(difference(to_microseconds(verdict.last_time), first_time_us));
+  end = put_zigzag(end, difference(verdict.flow, context_.flow));
+  end = put_zigzag(end, difference(verdict.block, context_.block));
+  end = put_varint(end, verdict.packets);
+  end = put_zigzag(end, difference(first_time_us, context_.first_time_us));
+  end = put_zigzag(end, difference(to_microseconds(verdict.last_time), first_time_us));
+  out.raw(head.data(), end - head.data());
   if ((flags & kHasRareParts) != 0) write_rare_parts(out, verdict, context_);
   if ((flags & kHasPolicy) != 0) {
     out.varint(verdict.policy_drops);
@@ -200,12 +204,11 @@ void PageWriter::add(const Verdict& verdict) {
     for (const Finding& finding : verdict.findings)
       out.fixed((finding.congestion ? kLabelCongestion : 0) | (finding.switched ? kLabelSwitched : 0), 1);
   }
-  context_ = {verdict.log,
-              verdict.flow,
-              verdict.block,
-              first_time_us,
-              verdict.settings_version,
-              std::move(context_.dropped_by)};
+  context_.log = verdict.log;
+  context_.flow = verdict.flow;
+  context_.block = verdict.block;
+  context_.first_time_us = first_time_us;
+  context_.settings_version = verdict.settings_version;
 }
 
 PageReader::PageReader(std::string_view page, PageContext context) : in_(page), context_(std::move(context)) {
@@ -279,7 +282,7 @@ uint8_t PageReader::read_rare_parts(Verdict& verdict) {
   return rarer;
 }
 
-bool PageReader::next(Verdict& verdict) {
+[[gnu::flatten]] bool PageReader::next(Verdict& verdict) {
   if (in_.done()) return false;
   const uint64_t flags = in_.fixed(1);
   if ((flags & kOutcomeMask) > static_cast<uint8_t>(Outcome::kUnverifiable)) {
@@ -293,11 +296,11 @@ bool PageReader::next(Verdict& verdict) {
   }
   verdict.log = context_.log;
   verdict.settings_version = context_.settings_version;
-  verdict.flow = context_.flow += in_.zigzag();
-  verdict.block = context_.block += in_.zigzag();
-  verdict.packets = in_.varint();
-  verdict.first_time = to_nanos(context_.first_time_us += in_.zigzag());
-  verdict.last_time = to_nanos(context_.first_time_us + in_.zigzag());
+  verdict.flow = context_.flow += take_zigzag(in_);
+  verdict.block = context_.block += take_zigzag(in_);
+  verdict.packets = take_varint(in_);
+  verdict.first_time = to_nanos(context_.first_time_us += take_zigzag(in_));
+  verdict.last_time = to_nanos(context_.first_time_us + take_zigzag(in_));
   verdict.blocks_before = verdict.blocks_after = verdict.policy_changes = verdict.silenced = 0;
   verdict.dark_head = verdict.dark_tail = {};
   verdict.trailers = verdict.link_talk = verdict.service = 0;
@@ -306,7 +309,8 @@ bool PageReader::next(Verdict& verdict) {
   const uint8_t rarer = (flags & kHasRareParts) != 0 ? read_rare_parts(verdict) : 0;
   verdict.policy_drops = (flags & kHasPolicy) != 0 ? in_.varint() : 0;
   verdict.policy_sends = (flags & kHasPolicy) != 0 ? in_.varint() : 0;
-  verdict.dropped_by = verdict.policy_drops != 0 ? std::string_view(context_.dropped_by) : "";
+  verdict.dropped_by.clear();
+  if (verdict.policy_drops != 0) verdict.dropped_by = context_.dropped_by;
   read_reason((flags & kHasReason) != 0 ? in_.fixed(1) : 0, verdict);
   verdict.connection.reset();
   if ((flags & kHasConnection) != 0) verdict.connection = read_connection(in_);
