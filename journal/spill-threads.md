@@ -1,6 +1,6 @@
 # Taking the load off a verifier's one thread
 
-**This design won at half the size and lost at the full one, so it was taken out again.** It is bab6ab9d and 58455ac1. Both targets are still missed.
+**This design won at half the size and lost at the full one, so it was taken out again.** It is bab6ab9d and 58455ac1. [Its second try](the-verifiers-targets.md) is in the tree now.
 
 With 500,000 flows, readers were behind for 8.6 to 10.1 s after a kill, and the slowest verdict took 2.0 to 3.5 s with no fault (not our own runs). [Four heirs halved it](where-a-failover-goes.md), so the limit was one thread.
 
@@ -70,7 +70,7 @@ The old build had all but four heavy chains current after 4.9 s, and those gaine
 - An heir decided 515,000 verdicts by 2.0 s there, four times as many as on 32 cores. So more threads may themselves cost, in page faults or locks.
 
 A second try (fe1065a9, beside the main line) takes no step unless a sweep asks for one, wakes once for all the jobs of a sweep, does not wait before a large write, and has 8 and 4 threads.
-Laid on 96853f92, as e1c7bcb7, it was behind for 12.5, 12.4 and **5.2** s at full size, against 14.7, 15.6 and 11.5 in turn. The cloud stole time in all those runs but the one of 5.2 s, whose slowest verdict with no fault took 1.8 s. It is untested, so it is not in the tree.
+Laid on 96853f92, as e1c7bcb7, it was behind for 12.5, 12.4 and **5.2** s at full size, against 14.7, 15.6 and 11.5 in turn. The cloud stole time in all those runs but the one of 5.2 s, whose slowest verdict with no fault took 1.8 s. It was untested, and so left out at first.
 The worst of the old build's runs, with seed 21, also had one untrue chain, 3 changed verdicts and 656 marginal ones. Its details were not kept. A chain that is only counted gives the first two, but we do not know that this one was.
 Next we would give a chain several batches on their way, spread the ledgers' leaders and reads, and only then spill.
 

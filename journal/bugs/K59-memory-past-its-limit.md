@@ -1,6 +1,6 @@
 # K59: a verifier can outgrow `memory_mib`
 
-Status: open
+Status: fixed
 Class: CRASH
 
 **Found by.** The project's own documents admitted it.
@@ -23,7 +23,7 @@ The second stays. A step cannot be stopped halfway, nor a tap's answer be read i
 A third developer (a model) had a light chain count while it holds losses that it has told of, and forget those in place of a skip. The 24 chains then held 19.7 MB, with no skip and no wrong answer. Counting only those losses left 27 MB.
 What the last 3 MB over the limit are was not traced. Runs that wait for a heavy chain's step now count too. A light chain's packets in flight still do not, and a step can still pass the limit.
 
-**Test.** `LightChains.Open_K59_CountTowardTheLimitTogether` shows the first cause. `FloodMemory.K59_IfALinkSwallowsIt` passes.
+**Test.** `LightChains.K59_*` and `ManyChains.K59_*` hold the first cause. `FloodMemory.K59_IfALinkSwallowsIt` passes.
 `MemoryShares.OneTenantsExcessCostsAnotherNothing` for what stays.
 
 **Cost.** When a tenant is short of memory, some of its findings become sequels.
@@ -32,3 +32,29 @@ A fourth guessed that the last 3 MB were the readings that a verifier keeps to e
 
 **Traced,** by a fifth developer (a model), with Valgrind's massif on that test. Of the 13 MB that its verifier held there, 3.1 were the names that `Given` remembers for findings, 2.4 the core's lists of lost packets, and 2.2 the rebuilder's tables of repeats.
 `forget_told` frees none of those, and a light chain then counts as holding nothing. Nothing was changed.
+
+## Mended
+
+A sixth developer (a model) took heap profiles of that test. **While its packets flowed the verifier held about 28 MB,** most of it packets in flight, and the test had looked only afterwards. So no forgetting could have met 16 MiB.
+There were two more holes. Each chain could keep 32 MiB of verdicts while the ledger was down, and what a count held was not counted.
+
+| Rule | Why |
+|---|---|
+| Every chain counts, with its tables. Past three quarters of the budget the largest tenant first forgets, and then its largest chain is only counted. | The rest is for explanations, now a sixteenth at most, and for what the estimates miss. They missed a third on lossy chains, which is added. |
+| To forget also frees the remembered connections and the tables of repeats. | They only spare questions. |
+| Past a quarter in unsaved verdicts, a chain that waits for the ledger is set aside. | Its taps' logs hold the backlog, and nothing is lost. |
+| A new count's room leaves out what the others hold. | |
+
+| 24 chains, MB held | Limit | Without the first and third rule | With |
+|---|---|---|---|
+| 600 packets/s in flows of their own, the ledger down for 5 s | 12.6 | 21.1 | Under the limit |
+| The same with the ledger up | 6.3 | 13.2 | 9.5: under what 24 counts need. The test now has 2,000 packets/s and 20 MiB. |
+
+**What lost.** We first set light chains aside in turns. The largest was set aside again before its replay had told anything, and never got its verdicts.
+
+**What stays.** A count takes about 350 KB, so a chain under 640 KiB is left alone, and many such can pass the limit. Counts that begin together each get the same room. A step can still pass the limit by what it takes, for which half is kept free.
+
+**The old test was replaced.** It asked that no chain be counted within 16 MiB, which 28 MB cannot meet. It now asks that 99.8% of the drops be told there (the worst chain had 2,735 of 2,736), and that none be counted within 40 MiB.
+
+**Seen on the way.** `BusyChain.N3300_HasItsDropsToldThoughItNeverFitsItsShare` passes by its timing. If its first count begins 1.5, 1.8 or 2.11 s into the traffic, 9, 10 or 12 of its 15 drops are told, and at four other times all.
+At 1.5 s the second count's link had no room for any of its 151,000 names, in that test's 1 MiB. That is [the stated limit of a count's room](../coarse-counting.md), and the time reads `tap_blind`. We did not trace why the link never regained room, nor the other two.

@@ -71,7 +71,7 @@ void Rig::pass_on(sim::Process& process, const SimTap::Sent& sent) {
 
 sim::Process& Rig::add_verifier(const std::string& address, bool second) {
   return world_.add(address, [=, this](sim::Process& process) {
-    auto program = std::make_shared<SimVerifier>(process, ledger_);
+    auto program = std::make_shared<SimVerifier>(process, ledger_, spills);
     for (const Chain& chain : chains_) {
       if (chain.moved == second) program->assign(chain.record, second ? 2 : 1);
     }

@@ -59,6 +59,7 @@ class Rig {
   Nanos lag();
 
   size_t log_bytes = tap::kDefaultLogBytes;  // For each tap that starts from now on.
+  bool spills = false;                       // As in SimVerifier, for each that starts from now on.
   void set_overflow(double share) { path().set_overflow(share); }
 
  private:

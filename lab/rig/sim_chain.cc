@@ -48,4 +48,19 @@ void record_change(pb::ChainRecord& record, pb::Chain& changed, Nanos wall) {
   changed = record.chain();
 }
 
+// Its jobs take a millisecond, and wait for no side thread's.
+static verify::SpillThreads::Options spilling_always(Runtime& runtime) {
+  const auto run = [&runtime](Runtime::Task work, Runtime::Task done) {
+    runtime.after(kMillisecond / 2, [&runtime, work = std::move(work), done = std::move(done)] {
+      work();
+      runtime.after(kMillisecond / 2, done);
+    });
+  };
+  return {.pool = {2, run}, .backlog = 0};
+}
+
+SimVerifier::SimVerifier(Runtime& runtime, MemoryLedger& ledger, bool spills)
+    : sink(runtime, ledger),
+      service(runtime, sink, {}, spills ? spilling_always(runtime) : verify::SpillThreads::Options()) {}
+
 }  // namespace cw::lab

@@ -21,7 +21,8 @@ tap::Role sim_tap_role(size_t place, const PathSettings& path);
 void record_change(pb::ChainRecord& record, pb::Chain& changed, Nanos wall);
 
 struct SimVerifier {
-  SimVerifier(Runtime& runtime, MemoryLedger& ledger) : sink(runtime, ledger), service(runtime, sink) {}
+  // One that `spills` does so at any load.
+  SimVerifier(Runtime& runtime, MemoryLedger& ledger, bool spills = false);
 
   void assign(const pb::ChainRecord& record, uint64_t assignment = 1) {
     service.assign(record.chain(), 1, assignment,

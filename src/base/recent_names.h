@@ -21,6 +21,7 @@ class RecentNames {
       : kept_(kept), most_words_(std::min(most_words, kMostWords)) {}
 
   bool empty() const { return young_.words.empty() && old_.words.empty(); }
+  size_t bytes() const { return (young_.words.size() + old_.words.size()) * sizeof(uint64_t); }
 
   // It passed by the time of the last call of advance().
   void add(uint64_t name) {

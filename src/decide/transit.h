@@ -114,6 +114,12 @@ class Transit {
   // Those that have been inside since that time, and may yet be told as drops.
   std::vector<Deeds> owed_since(Nanos time) const;
 
+  size_t bytes() const {
+    return inside_.bucket_count() * sizeof(*inside_.begin()) +
+           copies_.bucket_count() * sizeof(*copies_.begin()) + listed_copies_ * sizeof(Copies) +
+           recalled_.bytes();
+  }
+
  private:
   using Millis = int32_t;  // From `epoch_`.
 

@@ -21,6 +21,11 @@ constexpr Nanos kUrgentAge = kBehindAfter - kLongestReportGap - kShortestReportG
 constexpr Nanos kReportTimeout = kSecond;
 constexpr size_t kMaxWriteBytes = raft::kMaxCommandBytes - 1024;
 
+// A write this large waits for no others, since its chain can save only one in each round trip.
+constexpr size_t kAmpleWeight = 2 << 20;
+
+constexpr size_t kManyVerdicts = 64;  // Fewer take less time to encode than to hand over.
+
 Result<pb::LedgerResult::Write> outcome_of(const pb::LedgerResult::Write& result) {
   if (!result.refusal().empty()) return Error{Code::kConflict, result.refusal()};
   return result;
@@ -33,8 +38,12 @@ Sink::Group::Group(Sink& sink, uint32_t id)
       send_alarm(sink.runtime_, [&sink, id] { sink.send_due(id); }),
       report_alarm(sink.runtime_, [&sink, id] { sink.plan_report(id); }) {}
 
-Sink::Sink(Runtime& runtime, raft::GroupClient& groups, TenantOf tenant_of)
-    : runtime_(runtime), client_(groups), tenant_of_(std::move(tenant_of)), owner_(runtime.random() | 1) {}
+Sink::Sink(Runtime& runtime, raft::GroupClient& groups, TenantOf tenant_of, Offload offload)
+    : runtime_(runtime),
+      client_(groups),
+      tenant_of_(std::move(tenant_of)),
+      offload_(std::move(offload)),
+      owner_(runtime.random() | 1) {}
 
 void Sink::claim(ChainId chain, uint32_t group, uint64_t assignment, Completeness completeness,
                  std::function<void(Result<SavedChain>)> done) {
@@ -73,27 +82,41 @@ void Sink::append(VerdictBatch batch, std::function<void(Status)> done) {
     Error error = fail(Code::kConflict, "chain {} is not claimed, or has a write under way", batch.chain);
     return runtime_.after(0, [error = std::move(error), done = std::move(done)] { done(error); });
   }
-  pb::LedgerCommand::Write write;
+  Chain& own = chain->second;
+  const size_t count = batch.verdicts.size();
+  const auto job = std::make_shared<Encoding>(std::move(batch), std::move(own.saved), std::move(own.named));
+  job->write.set_serial(own.serial = ++serial_);
+  own.answer = [this, &own, job, count, done = std::move(done)](const auto& result) {
+    own.saved = std::move(result ? job->after : job->before);
+    if (!result) return done(result.error());
+    if (own.saved.checkpoint.empty()) own.saved.checkpoint = std::move(job->before.checkpoint);
+    stats_.verdicts_saved += count;
+    done({});
+  };
+  const auto send = [this, job] {
+    Chain* waiting = chain_awaiting(job->write);
+    if (waiting == nullptr) return;
+    waiting->named = std::move(job->named);
+    enqueue(*waiting, std::move(job->write), job->weight, std::move(waiting->answer));
+  };
+  if (offload_ && count >= kManyVerdicts) return offload_([job] { job->run(); }, send);
+  job->run();
+  send();
+}
+
+void Sink::Encoding::run() {
   pb::LedgerCommand::Append& append = *write.mutable_append();
   append.set_chain(batch.chain);
   append.set_epoch(batch.epoch);
   append.set_first_sequence(batch.first_sequence);
   append.set_relative(true);
-  const Saved& saved = chain->second.saved;
-  Saved after{saved.context, std::move(batch.mark), std::move(batch.checkpoint)};
-  chain->second.named.drop_repeats(batch.verdicts);
-  append.set_page(encode_page(batch.verdicts, after.context));
-  append.set_mark(make_patch(saved.mark, after.mark));
-  if (!after.checkpoint.empty()) append.set_checkpoint(make_patch(saved.checkpoint, after.checkpoint));
-  enqueue(chain->second, std::move(write), bytes_at_most(batch.verdicts),
-          [this, &chain = chain->second, after = std::move(after), count = batch.verdicts.size(),
-           done = std::move(done)](const auto& result) mutable {
-            if (!result) return done(result.error());
-            if (after.checkpoint.empty()) after.checkpoint = std::move(chain.saved.checkpoint);
-            chain.saved = std::move(after);
-            stats_.verdicts_saved += count;
-            done({});
-          });
+  after = {before.context, std::move(batch.mark), std::move(batch.checkpoint)};
+  std::vector<Verdict> verdicts = std::move(batch.verdicts);
+  named.drop_repeats(verdicts);
+  weight = bytes_at_most(verdicts);
+  append.set_page(encode_page(verdicts, after.context));
+  append.set_mark(make_patch(before.mark, after.mark));
+  if (!after.checkpoint.empty()) append.set_checkpoint(make_patch(before.checkpoint, after.checkpoint));
 }
 
 void Sink::release(ChainId chain) {
@@ -127,6 +150,7 @@ void Sink::enqueue(Chain& chain, pb::LedgerCommand::Write write, size_t weight, 
     });
   }
   groups_.at(chain.group).queue.push(chain.tenant, std::move(write), weight);
+  if (weight >= kAmpleWeight) groups_.at(chain.group).send_alarm.ring_within(0);
   gather(chain.group);
 }
 

@@ -25,7 +25,13 @@ class Sink final : public VerdictSink {
   // It is asked when a chain is claimed. By default all chains are one tenant's.
   using TenantOf = std::function<std::string(ChainId)>;
 
-  Sink(Runtime& runtime, raft::GroupClient& groups, TenantOf tenant_of = [](ChainId) { return ""; });
+  // Runs `work` on any thread and then `done` on the runtime's, at once or later.
+  using Offload = std::function<void(Runtime::Task work, Runtime::Task done)>;
+
+  // With `offload`, that encodes the larger batches.
+  Sink(
+      Runtime& runtime, raft::GroupClient& groups, TenantOf tenant_of = [](ChainId) { return ""; },
+      Offload offload = {});
 
   void claim(ChainId chain, uint32_t group, uint64_t assignment, Completeness completeness,
              std::function<void(Result<SavedChain>)> done) override;
@@ -57,6 +63,19 @@ class Sink final : public VerdictSink {
     NamedFlows named;
     std::function<void(Result<SavedChain>)> claimed;  // Kept once it has succeeded.
   };
+
+  // One batch on its way to being a write. It borrows from its chain, which may be released meanwhile.
+  struct Encoding {
+    VerdictBatch batch;
+    Saved before;
+    NamedFlows named;
+    Saved after;
+    pb::LedgerCommand::Write write;
+    size_t weight = 0;
+
+    void run();  // On any thread.
+  };
+
   struct Group {
     Group(Sink& sink, uint32_t id);
 
@@ -85,6 +104,7 @@ class Sink final : public VerdictSink {
   Runtime& runtime_;
   raft::GroupClient& client_;
   const TenantOf tenant_of_;
+  const Offload offload_;
   const uint64_t owner_;
   uint64_t serial_ = 0;
   std::map<ChainId, Chain> chains_;

@@ -37,7 +37,10 @@ constexpr Nanos kRetryStartAfter = 200 * kMillisecond;
 constexpr Nanos kTapSilenceLimit = 10 * kSecond;
 // A third of an ordinary thread's weight, so that on a full machine pulls and light chains go first.
 constexpr int kSideThreadNiceness = 5;
-constexpr size_t kMostSideThreads = 8;  // More would wait for the thread that reads the taps.
+// More would wait for the thread that hands out their work.
+constexpr size_t kMostSideThreads = 8;
+constexpr size_t kMostSpillThreads = 4;
+constexpr size_t kFewestCoresToSpill = 4;  // With fewer, light chains would lose their lead on heavy ones.
 
 // Moves a result's value into `target`.
 template <typename Target, typename Value>
@@ -130,10 +133,16 @@ class RunningNode {
   void start_verifier(Membership membership) {
     const size_t threads = std::clamp<size_t>(io::usable_cores(), 2, kMostSideThreads);
     side_threads_.emplace(loop_, threads, kSideThreadNiceness);
+    verify::SpillThreads::Options spill;
+    if (threads >= kFewestCoresToSpill) {
+      spill.pool.threads = std::min(threads / 2, kMostSpillThreads);
+      spill.pool.run =
+          std::bind_front(&io::ThreadPool::run, &spill_threads_.emplace(loop_, spill.pool.threads));
+    }
     service_ = std::make_unique<VerifierNode>(
         *runtime_, std::move(membership),
         verify::SideThreads::Pool{threads, std::bind_front(&io::ThreadPool::run, &*side_threads_)},
-        node_.memory_mib == 0 ? io::usable_memory() / 2 : size_t{node_.memory_mib} << 20);
+        node_.memory_mib == 0 ? io::usable_memory() / 2 : size_t{node_.memory_mib} << 20, spill);
   }
 
   Status start_ledger(Membership membership) {
@@ -206,6 +215,7 @@ class RunningNode {
   std::optional<CacheFile> pulse_;
   std::unique_ptr<Service> service_;
   std::optional<io::ThreadPool> side_threads_;
+  std::optional<io::ThreadPool> spill_threads_;
   std::optional<push::Courier> courier_;
   std::optional<sign_in::Fetcher> fetcher_;
   std::optional<Renewer> renewer_;

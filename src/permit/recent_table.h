@@ -46,6 +46,10 @@ class RecentTable {
     older_.erase(key);
   }
 
+  size_t bytes() const {
+    return (recent_.bucket_count() + older_.bucket_count()) * (sizeof(uint64_t) + sizeof(T));
+  }
+
   void keep(auto& snapshot) { snapshot(recent_, older_, recent_since_); }
 
  private:

@@ -79,7 +79,8 @@ void ChainList::forget_checkpoint() {
   skip();
 }
 
-bool ChainList::add(std::vector<Verdict> verdicts, ChainVerifier& verifier, const Progress& progress) {
+bool ChainList::add(Step step, ChainVerifier& verifier, const Progress& progress) {
+  std::vector<Verdict>& verdicts = step.verdicts;
   const Mark before = std::exchange(mark_, verifier.mark());
   const bool new_log =
       mark_.log != before.log || !std::ranges::equal(mark_.others, before.others, {}, &Mark::log, &Mark::log);
@@ -94,15 +95,15 @@ bool ChainList::add(std::vector<Verdict> verdicts, ChainVerifier& verifier, cons
   const bool new_doubt = doubt_until_ != last_.doubt_until && !skipping_;
   const bool has_caught_up = verifier.take_caught_up() && !skipping_;
   if (verdicts.empty() && !new_log && !new_doubt && !owed && !has_caught_up) return moved;
-  Outbox::Item item{std::move(verdicts), mark_, std::nullopt, progress.decided};
+  Outbox::Item item{std::move(verdicts), mark_, std::nullopt, progress.decided, step.bytes};
   // The next owner compares the mark's date with the note, so they must be by the same wall clock.
   const int64_t behind = clocks_.taps.empty() ? 0 : clocks_.taps.front().behind;
   const bool has_stepped = behind >= last_.behind + kLeastStepMs;
   // It may hear only from the replicas that had not answered when the last note was taken.
   const bool has_more_clocks = clocks_.taps.size() > saved_readings_;
-  if (new_log || new_doubt || has_caught_up || has_stepped || has_more_clocks ||
+  if (step.checkpoint || new_log || new_doubt || has_caught_up || has_stepped || has_more_clocks ||
       verifier.must_save_checkpoint() || checkpoint_due(progress)) {
-    item.checkpoint = checkpoint_ = verifier.checkpoint();
+    item.checkpoint = checkpoint_ = step.checkpoint ? std::move(*step.checkpoint) : verifier.checkpoint();
     item.checkpoint->clocks = clocks_;
     saved_readings_ = clocks_.taps.size();
     last_ = {

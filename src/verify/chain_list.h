@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/runtime.h"
-#include "verify/chain_verifier.h"
 #include "verify/outbox.h"
+#include "verify/step.h"
 
 namespace cw::verify {
 
@@ -20,13 +20,14 @@ class ChainList {
     uint64_t packets;  // All that it has read.
   };
 
-  // Call it after each advance() of the verifier, with what that returned. Returns whether the mark has
-  // passed any block.
-  bool add(std::vector<Verdict> verdicts, ChainVerifier& verifier, const Progress& progress);
+  // Call it after each step of the verifier. Returns whether the mark has passed any block.
+  bool add(Step step, ChainVerifier& verifier, const Progress& progress);
 
   // Saves a CoarseVerifier's report. It names the verdict, which is a stray. The mark must have a log.
   void add_count(std::optional<Verdict> verdict, std::vector<Counted> counted,
                  std::span<const Counted> continuing, ToldDrops told_drops, Nanos decided);
+
+  bool checkpoint_due(const Progress& progress) const;  // With the next verdicts.
 
   // Saves Mark::wasted_seconds, if it has changed and the ledger is keeping up.
   void set_wasted(uint32_t seconds, Nanos decided);
@@ -73,8 +74,6 @@ class ChainList {
  private:
   ChainList(Runtime& runtime, Outbox outbox, Nanos note_every)
       : runtime_(runtime), outbox_(std::move(outbox)), note_every_(note_every) {}
-
-  bool checkpoint_due(const Progress& progress) const;
 
   Runtime& runtime_;
   Outbox outbox_;

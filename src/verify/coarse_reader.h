@@ -29,6 +29,8 @@ class CoarseReader final : private TapLink::Reader {
   // and a ChainVerifier should go on from the list's checkpoint.
   bool tend(Nanos lease_end);
 
+  size_t bytes_held() const { return verifier_.bytes_held(); }
+
  private:
   const std::string& tenant() const override { return options_.tenant; }
   void on_start(size_t point, const tap::LogStart& start, Nanos offset) override;

@@ -73,6 +73,8 @@ class CoarseVerifier {
   // second.
   bool has_eased() const;
 
+  size_t bytes_held() const;  // Roughly.
+
  private:
   using Time = decide::Transit::Time;
   using Deeds = decide::Transit::Deeds;

@@ -228,4 +228,12 @@ void CoarseVerifier::weigh(size_t index) {
   deeds_.clear();
 }
 
+size_t CoarseVerifier::bytes_held() const {
+  constexpr size_t kWaitingNameBytes = 2 * sizeof(uint64_t);  // With its state.
+  size_t bytes = 0;
+  for (const Source& source : sources_) bytes += source.names_waiting * kWaitingNameBytes;
+  for (const Hop& hop : hops_) bytes += hop.transit ? hop.transit->bytes() : 0;
+  return bytes;
+}
+
 }  // namespace cw::verify

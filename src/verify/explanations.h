@@ -12,11 +12,13 @@ namespace cw::verify {
 // The readings of a verifier's latest rounds, of all chains, for tenants who want to see one.
 class Explanations {
  public:
+  void limit(size_t bytes) { most_bytes_ = std::min(bytes, kMostBytes); }
+
   // `explanation.first_verdict` is a sequence number.
   void add(ChainId chain, Explanation explanation) {
     explanation.reading.carriers.shrink_to_fit();
     bytes_ += size_of(kept_.emplace_back(chain, std::move(explanation)));
-    for (; bytes_ > kMostBytes; kept_.pop_front()) bytes_ -= size_of(kept_.front());
+    for (; bytes_ > most_bytes_; kept_.pop_front()) bytes_ -= size_of(kept_.front());
   }
 
   Result<pb::ExplainAnswer> find(const pb::ExplainRequest& request) const {
@@ -48,6 +50,7 @@ class Explanations {
 
   std::deque<Kept> kept_;
   size_t bytes_ = 0;
+  size_t most_bytes_ = kMostBytes;
 };
 
 }  // namespace cw::verify

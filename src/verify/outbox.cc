@@ -6,7 +6,7 @@ namespace cw::verify {
 
 void Outbox::add(Item item) {
   next_sequence_ += item.verdicts.size();
-  item.bytes = bytes_at_most(item.verdicts);
+  if (item.bytes == 0) item.bytes = bytes_at_most(item.verdicts);
   unsaved_bytes_ += item.bytes;
   if (items_.size() < 2 || items_.back().bytes + item.bytes > kBatchBytes) {
     items_.push(std::move(item));

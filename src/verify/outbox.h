@@ -18,7 +18,7 @@ class Outbox {
     Mark mark;
     std::optional<Checkpoint> checkpoint;
     Nanos complete_without = kLongAgo;  // How far the chain is complete until this is saved.
-    size_t bytes = 0;                   // Set by add().
+    size_t bytes = 0;                   // If it is 0, add() sets it.
   };
 
   struct Hooks {

@@ -93,20 +93,20 @@ Nanos OwnedChain::may_accuse_until() const {
 }
 
 // The verifier counts as away meanwhile, so that no checkpoint is taken of what it has found.
-void OwnedChain::await_replicas(std::vector<Verdict> verdicts) {
+void OwnedChain::await_replicas(Step step) {
   stir();
   const Nanos now = host_.runtime.now();
-  if (!heavy_) heavy_ = std::make_shared<Heavy>(Heavy{.until = now});
-  heavy_->away = true;
-  replica_clocks_->ask([this, now, wanted = std::weak_ptr(heavy_), verdicts = std::move(verdicts)]() mutable {
+  if (!aside_) aside_ = std::make_shared<Aside>(Aside{.is_light = true});
+  aside_->away = true;
+  replica_clocks_->ask([this, now, wanted = std::weak_ptr(aside_), step = std::move(step)]() mutable {
     if (wanted.expired()) return;
     if (take_own_standstill() || clock_jumped_) return rewind();
     if (may_accuse_until() < std::min(now, verifier_->found_at())) {
       needs_to_accuse_until_ = now;
       return drop_verifier();
     }
-    heavy_->away = false;
-    take_step(std::move(verdicts));
+    aside_->away = false;
+    take_step(std::move(step));
   });
 }
 

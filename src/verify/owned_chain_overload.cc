@@ -16,24 +16,43 @@ constexpr Nanos kRelapseWithin = 30 * kSecond;
 constexpr Nanos kShortestSpell = 4 * kSecond;
 constexpr Nanos kLongestSpell = 32 * kSecond;
 
+constexpr size_t kMostLeftOut = 1 << 20;  // Of a chain's memory, by its estimate.
+
+constexpr Nanos kLongestLightStep = 250 * kMillisecond;  // With its wait for a spill thread.
+
 constexpr Nanos kTapRepeatsWithin = 400 * kMillisecond;  // That it is overloaded.
 constexpr Nanos kOverloadLasts = 2 * kSecond;            // If the tap says no more at all.
 
 }  // namespace
 
-void OwnedChain::count_memory(size_t bytes) {
-  bytes -= bytes % kMemoryGrain;
-  if (std::exchange(counted_bytes_, bytes) != bytes) host_.memory.set(tenant(), settings_.id(), bytes);
+void OwnedChain::count_memory(size_t bytes, bool is_spare) {
+  const size_t spare = is_spare ? bytes - bytes % kMemoryGrain : 0;
+  if (bytes > 0 && !away()) table_bytes_ = verifier_->table_bytes();
+  if (bytes > 0) bytes += table_bytes_;
+  // A light chain has much in small lists and in its checkpoint, which its estimate leaves out.
+  bytes = (bytes + std::min(bytes / 3, kMostLeftOut) + kMemoryGrain / 2) / kMemoryGrain * kMemoryGrain;
+  if (std::exchange(held_bytes_, bytes) != bytes) host_.memory.set_held(tenant(), settings_.id(), bytes);
+  if (std::exchange(spare_bytes_, spare) != spare) host_.memory.set(tenant(), settings_.id(), spare);
+}
+
+void OwnedChain::count_coarse() {
+  const size_t bytes = coarse_ ? coarse_->bytes_held() : 0;
+  host_.memory.change_count(std::exchange(coarse_bytes_, bytes), bytes);
+}
+
+void OwnedChain::count_unsaved() {
+  const size_t bytes = list_ ? list_->outbox().unsaved_bytes() : 0;
+  host_.memory.change_unsaved(std::exchange(unsaved_bytes_, bytes), bytes);
 }
 
 // What piles up while a tap is away can be read again when it is back.
 void OwnedChain::give_up_memory() {
-  if (!heavy_ || heavy_->bytes == 0) {
+  if (can_forget()) {
     give([](ChainVerifier& verifier) { verifier.forget_told(); });
-    return count_memory(0);
+    return count_memory(away() ? 0 : verifier_->bytes_held(), false);
   }
   // Only a checkpoint keeps what it has found and not yet told, so it is counted again when its step ends.
-  if (away()) return count_memory(0);
+  if (away()) return count_memory(0, false);
   if (!feeds_.all_give(host_.runtime.now())) return set_aside();
   give_up_backlog("has more than its tenant's share of memory");
 }
@@ -46,13 +65,14 @@ void OwnedChain::watch_memory(size_t backlog) {
 
 // One that is still at work has got as far as it has.
 Nanos OwnedChain::wait(Nanos now) const {
-  const Nanos since = std::min({heavy_->working_since, heavy_->asked_at, now - heavy_->waited});
+  const Nanos since = std::min({aside_->working_since, aside_->asked_at, now - aside_->waited});
   return now - std::max(since, std::min(worked_through_, now));
 }
 
 void OwnedChain::watch_backlog(Nanos now) {
   // Waits for packets that may yet come can also keep a chain far behind, and those end in verdicts.
-  const bool overworked = (away() || backed_up_ || !reading_) && feeds_.all_give(now);
+  const bool is_at_work = away() && (is_heavy() || aside_->working_since < now - kLongestLightStep);
+  const bool overworked = (is_at_work || backed_up_ || !reading_) && feeds_.all_give(now);
   if (swamping_.look(now, worked_through_, overworked) ||
       catch_up_.hopeless(now, decided_through(), overworked, feeds_.through()))
     return give_up_backlog("cannot catch up");
@@ -88,7 +108,7 @@ void OwnedChain::give_up_backlog(std::string_view why) {
 void OwnedChain::tend_coarse() {
   note_clocks();
   if (has_one_clock_ && replica_clocks_->through() < kForever) replica_clocks_->ask([] {});  // For next time.
-  if (coarse_->tend(may_accuse_until())) return;
+  if (coarse_->tend(may_accuse_until())) return count_coarse();
   catch_up_ = CatchUp();
   rewind();
 }

@@ -26,13 +26,15 @@ void for_each_chain(const auto& chains, const auto& visit) {
 
 }  // namespace
 
-VerifierService::VerifierService(Runtime& runtime, VerdictSink& sink, SideThreads::Pool threads)
+VerifierService::VerifierService(Runtime& runtime, VerdictSink& sink, SideThreads::Pool threads,
+                                 const SpillThreads::Options& spill)
     : runtime_(runtime),
       schedule_(runtime, std::bind_front(&VerifierService::poll, this),
                 [this] { return folds_.is_well(runtime_.now()); }),
       turns_(runtime),
       fold_alarm_(runtime, [this] { work_woken(folds_.take_woken()); }),
       side_threads_(runtime, std::move(threads)),
+      spill_threads_(runtime, spill),
       host_{runtime,
             sink,
             explanations_,
@@ -42,6 +44,7 @@ VerifierService::VerifierService(Runtime& runtime, VerdictSink& sink, SideThread
             [this](ChainId chain) { woken_.push_back(chain); },
             schedule_,
             side_threads_,
+            spill_threads_,
             memory_,
             folds_,
             fold_alarm_} {
@@ -69,8 +72,9 @@ void VerifierService::unassign(ChainId chain) {
 std::shared_ptr<TapLink> VerifierService::link_to(const pb::Tap& tap, size_t point) {
   Link& entry = links_[tap.rpc_address()];
   if (!entry.link) {
-    entry.link = std::make_shared<TapLink>(runtime_, timeline_, tap.rpc_address(),
-                                           std::bind_front(&VerifierService::work_after, this));
+    entry.link =
+        std::make_shared<TapLink>(runtime_, timeline_, tap.rpc_address(),
+                                  std::bind_front(&VerifierService::work_after, this), &spill_threads_);
   }
   entry.depth = std::max(entry.depth, point);
   return entry.link;
@@ -90,6 +94,11 @@ void VerifierService::work_woken(std::vector<ChainId> woken) {
   for (const ChainId id : woken) {
     if (const auto chain = chains_.find(id); chain != chains_.end()) chains.push_back(chain->second.get());
   }
+  if (!spill_threads_.are_wanted()) return offer(chains);
+  side_threads_.gather([&] { spill_threads_.for_steps().gather([&] { offer(chains); }); });
+}
+
+void VerifierService::offer(std::span<OwnedChain* const> chains) {
   turns_.begin();
   for (size_t index = 0; index < chains.size(); ++index) {
     for (int depth = 0; depth < OwnedChain::kPrefetchDepths; ++depth) {

@@ -28,10 +28,16 @@ struct VerifierStats : Counters {
 // It must live as long as its runtime, and `sink` longer than it.
 class VerifierService {
  public:
-  VerifierService(Runtime& runtime, VerdictSink& sink, SideThreads::Pool threads = {});
+  VerifierService(Runtime& runtime, VerdictSink& sink, SideThreads::Pool threads = {},
+                  const SpillThreads::Options& spill = {});
+
+  SpillThreads& spill_threads() { return spill_threads_; }  // The sink may use them too.
 
   // What its tenants share. Until this is called there is no limit.
-  void limit_memory(size_t bytes) { memory_.set_budget(bytes); }
+  void limit_memory(size_t bytes) {
+    memory_.set_budget(bytes);
+    explanations_.limit(memory_.for_explanations());
+  }
 
   // May be repeated, with the same or newer settings. Those before them come oldest first.
   void assign(const pb::Chain& settings, uint32_t group, uint64_t assignment,
@@ -57,6 +63,7 @@ class VerifierService {
   std::shared_ptr<TapLink> link_to(const pb::Tap& tap, size_t point);
   void work_after(const TapLink& link, bool swept);
   void work_woken(std::vector<ChainId> woken);
+  void offer(std::span<OwnedChain* const> chains);
   void poll(const std::vector<ChainId>& only);
   Nanos mean_wait() const;  // Of the heavy chains' packets, unless they are shed.
   void tend();
@@ -71,6 +78,7 @@ class VerifierService {
   FoldBoard folds_;
   Alarm fold_alarm_;
   SideThreads side_threads_;
+  SpillThreads spill_threads_;
   MemoryShares memory_;
   OwnedChain::Host host_;
   std::map<std::string, Link> links_;                                        // By address.

@@ -53,6 +53,67 @@ TEST_F(Sink, AFlowWhoseFirstBlocksWereLostIsFoundByItsConnection) {
   EXPECT_EQ(get("/v1/chains/web/verdicts?port=1007")->body["verdicts"].size(), 3);
 }
 
+// Its chain kWeb has a sink of its own, whose jobs wait until they are run.
+class OffloadingSink : public Sink {
+ protected:
+  OffloadingSink() {
+    client_.set_members(1, directory.directory().group_addresses(1));
+    own_.claim(kWeb, 1, 1, [this] { return verifier().now(); }, [](const Result<SavedChain>&) {});
+    world.run_for(5 * kSecond);
+  }
+
+  static std::vector<Verdict> batch(uint64_t block) {
+    std::vector<Verdict> verdicts;
+    for (uint64_t flow = 0; flow < 100; ++flow) {
+      verdicts.push_back(clean(kFirstOwnFlow + flow, block));
+      verdicts.back().connection = ledger::test::connection_of(flow);
+    }
+    return verdicts;
+  }
+
+  void run_job() {
+    for (const Runtime::Task& task : std::exchange(job_, {})) task();
+    world.run_for(kSecond);
+  }
+
+  std::vector<Runtime::Task> job_;
+  raft::GroupClient client_{verifier()};
+  ledger::Sink own_{
+      verifier(), client_, [](ChainId) { return ""; },
+      [this](Runtime::Task work, Runtime::Task done) { job_ = {std::move(work), std::move(done)}; }};
+};
+
+TEST_F(OffloadingSink, SendsWhatAnotherDoes) {
+  claim(kOtherWeb);
+  std::map<ChainId, std::vector<std::string>> sent;
+  world.network().watchers[ledger::kWrite] = [&](std::string request, const std::string&) {
+    ASSERT_TRUE(raft::framing::take_group(request));
+    const pb::LedgerCommand::Append write = ledger::parse_command(request)->writes(0).append();
+    sent[write.chain()].push_back(write.page() + write.mark() + write.checkpoint());
+  };
+  int saved = 0;
+  for (uint64_t block = 0; block < 3; ++block) {
+    const std::string checkpoint = block == 1 ? "" : std::string(50, 'c') + std::to_string(block);
+    ASSERT_TRUE(append({kOtherWeb, 1, 100 * block, batch(block), "mark", checkpoint}));
+    own_.append({kWeb, 1, 100 * block, batch(block), "mark", checkpoint},
+                [&](const Status& status) { saved += status ? 1 : 0; });
+    ASSERT_FALSE(job_.empty());
+    run_job();
+  }
+  EXPECT_EQ(saved, 3);
+  EXPECT_EQ(sent[kWeb], sent[kOtherWeb]);
+}
+
+TEST_F(OffloadingSink, SendsNothingOfAChainThatIsClaimedAgainMeanwhile) {
+  own_.append({kWeb, 1, 0, batch(0)}, [](const Status&) { FAIL(); });
+  std::optional<SavedChain> saved;
+  own_.claim(kWeb, 1, 1, [] { return kLongAgo; }, [&](const Result<SavedChain>& list) { saved = *list; });
+  run_job();
+  ASSERT_TRUE(saved);
+  EXPECT_EQ(own_.stats().writes_waiting, 0);
+  EXPECT_EQ(get("/v1/chains/web/verdicts")->body["verdicts"].size(), 0);
+}
+
 TEST_F(Sink, TheIncidentsOfAListThatIsAnotherTenantsAreNotRead) {
   tenant_at_ledger[kWeb] = "acme";
   save(kWeb, {ledger::test::tampered(kPoolFlow, 0)});

@@ -14,12 +14,16 @@ constexpr Nanos kSettingsLease = 1400 * kMillisecond;
 }  // namespace
 
 VerifierNode::VerifierNode(GatedRuntime& runtime, Membership membership, verify::SideThreads::Pool threads,
-                           size_t memory_bytes)
+                           size_t memory_bytes, const verify::SpillThreads::Options& spill)
     : runtime_(runtime),
       groups_(runtime),
-      sink_(runtime, groups_,
-            [this](ChainId id) { return agent_.directory().find_chain(id)->chain().tenant(); }),
-      verifier_(runtime, timed_sink_, std::move(threads)),
+      sink_(
+          runtime, groups_,
+          [this](ChainId id) { return agent_.directory().find_chain(id)->chain().tenant(); },
+          [this](Runtime::Task work, Runtime::Task done) {
+            verifier_.spill_threads().run(std::move(work), std::move(done));
+          }),
+      verifier_(runtime, timed_sink_, std::move(threads), spill),
       agent_(runtime, std::move(membership.self), {std::move(membership.control)},
              hooks(std::move(membership.save))),
       gate_(runtime, agent_.directory()) {

@@ -13,7 +13,7 @@ namespace cw::node {
 class VerifierNode final : public Service {
  public:
   VerifierNode(GatedRuntime& runtime, Membership membership, verify::SideThreads::Pool threads = {},
-               size_t memory_bytes = SIZE_MAX);
+               size_t memory_bytes = SIZE_MAX, const verify::SpillThreads::Options& spill = {});
 
   const control::Agent& agent() const override { return agent_; }
   Status health() override { return check_contact(agent_, runtime_.now()); }

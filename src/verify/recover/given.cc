@@ -23,6 +23,12 @@ void Given::forget_before(RunId id) {
   while (!runs_.empty() && runs_.front().id < id) pop();
 }
 
+void Given::forget_names_before(Nanos time) {
+  if (remembered_at_ >= time) return;
+  connections_ = packet::RecentTable<Connection>(decide::kStallLimit);
+  remembered_at_ = kForever;
+}
+
 const Given::Run* Given::first_not_in(decide::Place taken, Nanos now) const {
   const Run* run = std::ranges::find_if(runs_, [&](const Run& each) {
     return each.end > taken || (each.place == taken && each.end == taken && each.bounds.lo > now);
@@ -41,6 +47,7 @@ const Given::Run* Given::from(RunId id) const {
 }
 
 void Given::remember(const tap::Detail& packet, Nanos time) {
+  remembered_at_ = remembered_at_ == kForever ? time : std::max(remembered_at_, time);
   connections_.put(packet.sighting.tag, packet.connection, time);
   if (packet.former) connections_.put(packet.former->tag, packet.connection, time);
 }

@@ -39,6 +39,11 @@ class Given {
   std::optional<std::optional<Connection>> name(Tag tag, Bounds time, PointLog& log);
   void answer(const tap::Evidence& evidence, const PointLog& log);
 
+  // Forgets all connections, unless one was remembered at that time or later.
+  void forget_names_before(Nanos time);
+  size_t names_bytes() const { return connections_.bytes(); }
+  size_t bytes() const { return 2 * runs_.size() * sizeof(Run) + names_bytes(); }
+
  private:
   void pop();
   // Asks the first few runs that reach one time, and have begun by the other.
@@ -49,6 +54,7 @@ class Given {
   // What name() has asked for. It lasts as long as its run, since answers about a long backlog come at once.
   std::map<std::pair<RunId, Tag>, std::optional<Connection>> wanted_;
   packet::RecentTable<Connection> connections_{decide::kStallLimit};  // By their tags.
+  Nanos remembered_at_ = kForever;                                    // The latest of those, if there is any.
 };
 
 }  // namespace cw::recover
