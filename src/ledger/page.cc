@@ -282,7 +282,7 @@ uint8_t PageReader::read_rare_parts(Verdict& verdict) {
   return rarer;
 }
 
-[[gnu::flatten]] bool PageReader::next(Verdict& verdict) {
+bool PageReader::next(Verdict& verdict) {
   if (in_.done()) return false;
   const uint64_t flags = in_.fixed(1);
   if ((flags & kOutcomeMask) > static_cast<uint8_t>(Outcome::kUnverifiable)) {
@@ -296,11 +296,11 @@ uint8_t PageReader::read_rare_parts(Verdict& verdict) {
   }
   verdict.log = context_.log;
   verdict.settings_version = context_.settings_version;
-  verdict.flow = context_.flow += take_zigzag(in_);
-  verdict.block = context_.block += take_zigzag(in_);
-  verdict.packets = take_varint(in_);
-  verdict.first_time = to_nanos(context_.first_time_us += take_zigzag(in_));
-  verdict.last_time = to_nanos(context_.first_time_us + take_zigzag(in_));
+  verdict.flow = context_.flow += in_.zigzag();
+  verdict.block = context_.block += in_.zigzag();
+  verdict.packets = in_.varint();
+  verdict.first_time = to_nanos(context_.first_time_us += in_.zigzag());
+  verdict.last_time = to_nanos(context_.first_time_us + in_.zigzag());
   verdict.blocks_before = verdict.blocks_after = verdict.policy_changes = verdict.silenced = 0;
   verdict.dark_head = verdict.dark_tail = {};
   verdict.trailers = verdict.link_talk = verdict.service = 0;

@@ -33,31 +33,5 @@ TEST(QuickVarint, IsPutAsItIsWrittenByteByByte) {
   }
 }
 
-TEST(QuickVarint, IsReadAlikeWhateverFollowsIt) {
-  for (const uint64_t number : numbers()) {
-    for (const std::string& rest : {std::string(), std::string(9, '\0'), std::string(9, '\xff')}) {
-      std::string bytes;
-      Writer(bytes).varint(number);
-      bytes += rest;
-      Reader in(bytes);
-      Reader plain = in;
-      Reader quick = in;
-      ASSERT_EQ(take_zigzag(quick), plain.zigzag());
-      ASSERT_EQ(take_varint(in), number);
-      ASSERT_EQ(in.left(), rest.size());
-      ASSERT_TRUE(in.ok());
-    }
-  }
-}
-
-TEST(QuickVarint, ThatNeverEndsFailsItsReader) {
-  for (size_t size = 0; size <= 2 * kVarintRoom; ++size) {
-    const std::string bytes(size, '\x81');
-    Reader in(bytes);
-    EXPECT_EQ(take_varint(in), 0);
-    EXPECT_FALSE(in.ok());
-  }
-}
-
 }  // namespace
 }  // namespace cw::ledger::quick_varint_test
