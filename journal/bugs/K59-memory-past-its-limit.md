@@ -50,6 +50,8 @@ There were two more holes. Each chain could keep 32 MiB of verdicts while the le
 | 600 packets/s in flows of their own, the ledger down for 5 s | 12.6 | 21.1 | Under the limit |
 | The same with the ledger up | 6.3 | 13.2 | 9.5: under what 24 counts need. The test now has 2,000 packets/s and 20 MiB. |
 
+`lab/storms.py --servers 5 --chains 40 --memory-mib 1024 swallowed injected chains` peaked at 687 MB, in one run on four busy cores.
+
 **What lost.** We first set light chains aside in turns. The largest was set aside again before its replay had told anything, and never got its verdicts.
 
 **What stays.** A count takes about 350 KB, so a chain under 640 KiB is left alone, and many such can pass the limit. Counts that begin together each get the same room. A step can still pass the limit by what it takes, for which half is kept free.

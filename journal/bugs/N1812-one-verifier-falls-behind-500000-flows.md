@@ -19,3 +19,5 @@ We had only four cores of an overloaded machine. There 200,000 flows took 3.7 an
 It can be closed once `bench failover --runs none` on idle cores keeps up.
 
 **On 32 idle cores** (not our own runs) 4ab57190 keeps up: its slowest verdicts took 1.94, 2.87 and 2.01 s. That is still over the promised 2 s in two runs of three, so it stays open. [More threads did not help](../spill-threads.md).
+
+**With the second try of spill threads** it took 1.82 and 2.20 s, on 12 cores of a full machine, and 2.02 without. So it stays open until three runs on idle cores are under 2 s. [The figures](../the-verifiers-targets.md).
