@@ -67,9 +67,11 @@ Five minutes, at the usual rates:
 | | | 412 | 98.3% | 0 of 1,297 | 1 | no |
 | | | 413 | 99.2% | 0 of 1,368 | 0 | no |
 | | | 414 | 99.6% | 0 of 1,269 | 0 | yes |
+| | | 415 | 96.9% | 7 of 1,480 | 0 | no |
 
-The last build was not run on an idle machine, nor three at a time. In seeds 411 to 414 no tap lost the race to a port, and no packet was of unknown contents.
+So two of five met every goal. The last build was not run on an idle machine, nor three at a time. In seeds 411 to 414 no tap lost the race to a port, and no packet was of unknown contents.
 
 - **Seeds 412 and 413** were `STUCK` just after their reloads, whose handovers ended 1.2 and 0.7 s after they were ordered ([N7203](bugs/N7203-some-logs-still-wait-for-linuxs-lock.md)).
 - **Seed 412** was so once more, when a stopped guest's losses were told after 3.5 s. That was not traced. It also had 0.6% each of `timing_noise` and `too_few_carriers`.
 - **Its needless incident** was a drop and a rerouted packet's copy, told as one `modify`, with all 24 other copies labelled. By reading, the checker took one of those 24 for it. We left the checker and the count as they are.
+- **Seed 415** was blind in its first seconds, as its eight guests started together, and was `STUCK` then and at its reload. We did not trace it, and take it for lost races (N5303).
