@@ -105,9 +105,18 @@ void Recorder::sent_on(uint32_t serial, Stage stage, Nanos now, bool held) {
   extra.left = now;
 }
 
-void Recorder::slipped(const Slip& slip) {
+std::optional<Nanos> Recorder::last_sent_on(uint32_t serial) {
   const std::scoped_lock lock(mutex_);
-  news_.slips.push_back(slip);
+  const auto entry = extra_by_serial_.find(serial);
+  if (entry == extra_by_serial_.end() || entry->second->stage == kAtSource) return std::nullopt;
+  return entry->second->left;
+}
+
+void Recorder::slipped(const Slip& slip, bool has_flight) {
+  const std::scoped_lock lock(mutex_);
+  if (has_flight) return news_.slips.push_back(slip);
+  if (const auto entry = extra_by_serial_.find(slip.serial); entry != extra_by_serial_.end())
+    entry->second->injection.slips.push_back(slip);
 }
 
 void Recorder::may_be_lost(const Slip& loss) {

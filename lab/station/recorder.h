@@ -41,8 +41,9 @@ class Recorder {
 
   // For a packet that has no flight. It was `held` past the stage's limit, or not.
   void sent_on(uint32_t serial, Stage stage, Nanos now, bool held);
+  std::optional<Nanos> last_sent_on(uint32_t serial);
 
-  void slipped(const Slip& slip);
+  void slipped(const Slip& slip, bool has_flight = true);
   void may_be_lost(const Slip& loss);
 
   // Hands over what has ended since the last call. With a `now` of kForever, that is everything.

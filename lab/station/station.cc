@@ -225,9 +225,10 @@ void Station::note_failed_send(Nanos now) { note_overflow(sink_ + 1, now, now); 
 void Station::note_remote_holds(Chain& chain, Stage stage, Bytes datagram, Nanos time) {
   const uint32_t serial = own_serial_of(datagram.subspan(packet::kVxlanSize));
   const Flight* flight = chain.recorder.flights().find(serial);
-  if (flight == nullptr) return;
-  for (Nanos trip = time - flight->seen.get(); trip > kLongHoldIfMayDrop; trip -= kLongHoldIfMayDrop)
-    chain.recorder.slipped({serial, stages_between(0, stage), time});
+  const Nanos since =
+      flight != nullptr ? flight->seen.get() : chain.recorder.last_sent_on(serial).value_or(time);
+  for (Nanos trip = time - since; trip > kLongHoldIfMayDrop; trip -= kLongHoldIfMayDrop)
+    chain.recorder.slipped({serial, stages_between(0, stage), time}, flight != nullptr);
 }
 
 bool Station::lost_soon_after(size_t note, Nanos time) const {

@@ -25,7 +25,9 @@ bool drain_until_readable(TapPump& pump, const io::LocalSocket& socket, Nanos de
   return false;
 }
 
+// The next process forwards nothing meanwhile, so a tagger with inline chains does not wait.
 void await_macs(TapPump& pump) {
+  if (pump.stats().kernel.chains < pump.tap_stats().chains) return;
   const Nanos deadline = io::monotonic_now() + tap::Tap::kLongestWaitForMacs;
   for (;;) {
     const bool is_drained = pump.drain_ring();

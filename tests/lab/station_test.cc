@@ -449,6 +449,29 @@ TEST(Station, DoubtsOnlyASpreadChainsPacketsWhoseTripPassedTheWitnessLimit) {
   }
 }
 
+TEST(Station, N7404_DoubtsAnInjectedPacketOfASpreadChainByItsTripToo) {
+  struct Sent final : Station::Outlet {
+    void send(Stage from, const NextHop&, Bytes datagram, uint64_t) override {
+      if (from == 0) datagrams.emplace_back(datagram.begin(), datagram.end());
+    }
+    std::vector<std::vector<uint8_t>> datagrams;
+  };
+  Route route{.vni = 7, .stages = 1 | 1 << kSink, .next = std::vector<NextHop>(kSink + 1)};
+  route.spread = true;
+  for (const Nanos trip : {kSecond, 1300 * kMillisecond}) {
+    Sent sent;
+    Station station({reference_path({.loss = 0}), {.strays = 1000}, {route}, 1, 0, kSecond}, sent);
+    station.generate(50 * kMillisecond);
+    constexpr Nanos kLeft = 100 * kMillisecond;
+    station.release(0, kLeft);
+    for (std::vector<uint8_t>& datagram : sent.datagrams) station.receive(kSink, datagram, kLeft + trip);
+    Truth truth;
+    station.take_truth(kForever, 1, [&](uint32_t, Truth all) { truth = std::move(all); });
+    ASSERT_FALSE(truth.injections.empty());
+    for (const Injection& stray : truth.injections) EXPECT_EQ(stray.slips.size(), trip == kSecond ? 0 : 1);
+  }
+}
+
 TEST(Station, N5400_LetsEachStageOfASpreadChainDropAVanishedPacketOnce) {
   const Truth truth = truth_of_spread_chain(std::nullopt);
   for (Stage stage = 0; stage <= kSink; ++stage) EXPECT_EQ(slips_at(truth, stage), truth.packets.size());
