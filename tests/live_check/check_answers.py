@@ -1,5 +1,6 @@
 """Holds the API's other answers against the list: filters, a connection's verdicts, incidents, totals and exports."""
 
+import re
 from collections import Counter
 
 from blocks import Block, Layout
@@ -52,6 +53,19 @@ def may_share_period(record: Record, block: Block, query: Json) -> bool:
     return is_near or not is_steady(record, min(block.first, since), max(block.last, until))
 
 
+def clauses(summary: str) -> list[str]:
+    return sorted(re.split("; or perhaps |, or |; ", summary))
+
+
+def is_told_alike(last: Json | None, earlier: Json | None, version: int) -> bool:
+    """openapi.json: an incident names the settings, and relies on them, only while they are the present ones."""
+    if last and earlier and last["type"] != "settings_changed" and earlier.get("settings_version", version) < version:
+        last = last | {"summary": clauses(last["summary"].replace(", or to it against a selector", ""))}
+        earlier = earlier | {"summary": clauses(earlier["summary"])}
+        del earlier["settings_version"]
+    return last == earlier
+
+
 def check_incidents(record: Record, chain: Chain, blocks: list[Block], tally: Tally) -> None:
     forward, backward = (
         [each for each in listing if each["chain"] == chain.name]
@@ -62,9 +76,10 @@ def check_incidents(record: Record, chain: Chain, blocks: list[Block], tally: Ta
         a["incident"]["id"]: a["incident"] for a in record.answers if a.get("incident", {}).get("chain") == chain.name
     }
     tally.counts["incidents"] += len(listed)
+    version = next(each["settings_version"] for each in record.run["asked"]["chains"] if each["name"] == chain.name)
     for how, others in (("read backward", {each["id"]: each for each in backward}), ("followed", streamed)):
         for name in sorted(listed.keys() | others.keys()):
-            if listed.get(name) != others.get(name):
+            if not is_told_alike(listed.get(name), others.get(name), version):
                 tally.broke("incident_feeds_differ", f"listed {listed.get(name)}", f"{how} {others.get(name)}")
     spans = [
         (int(each["start"].split(".")[1]), int(each["end"].split(".")[1]), each)
@@ -96,7 +111,6 @@ def check_incidents(record: Record, chain: Chain, blocks: list[Block], tally: Ta
         tally.broke(
             "incidents_miscount", f"{chain.name}: {told - found} more and {found - told} fewer than its verdicts"
         )
-    version = next(each["settings_version"] for each in record.run["asked"]["chains"] if each["name"] == chain.name)
     if missing := set(range(max(2, version - KEPT_CHANGES + 1), version + 1)) - {
         each["settings_version"] for each in listed.values() if each["type"] == "settings_changed"
     }:

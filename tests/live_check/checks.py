@@ -53,6 +53,8 @@ def check(record: Record, chains: Iterable[Chain] = CHAINS) -> Tally:
     for _, what, node in record.run["events"]:
         if what == "power-cut":
             tally.counts["unsynced_bytes_lost"] += int(node.split()[1])
+        if what in ("reload", "upgraded"):
+            tally.counts["taps_reloaded" if what == "reload" else "upgrades_finished"] += 1
         if what == "stuck":
             tally.broke("node_stuck", node)
         if what == "crashed":

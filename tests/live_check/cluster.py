@@ -1,5 +1,6 @@
 """Starts a cluster with `init` and `run`, each node in a network namespace of its own, routed through this one."""
 
+import fcntl
 import http.client
 import os
 import random
@@ -59,7 +60,8 @@ class Cluster:
         self.tables = count()
         self.clocks = {node: (random.Random(f"{seed} {node}"), 0) for node in NODES}
         self.services = threading.Lock()  # Held by the lane that is harming verifiers or gateways.
-        self.taps = threading.Lock()
+        self.taps, self.ledgers = threading.Lock(), threading.Lock()
+        self.programs = dict.fromkeys(NODES, product)
 
     def open(self, certificate_life: str) -> None:
         (self.folder / "logs").mkdir()
@@ -187,7 +189,7 @@ class Cluster:
                         "--time",
                         f"--monotonic={uptime}",
                         f"--boottime={uptime}",
-                        str(self.product),
+                        str(self.programs[node]),
                         "run",
                         node,
                         "--settings",
@@ -208,6 +210,22 @@ class Cluster:
         for node in nodes:
             self.processes[node].wait()
             self.note("dead", node)
+
+    def reload(self, node: str, program: Path) -> None:
+        """As `up` does it. A tap's reload is no `kill`, so it excuses nothing."""
+        self.programs[node] = program
+        if node not in TAPS:
+            with self.down(node, how=signal.SIGTERM):
+                return
+        self.note("reload", node)
+        (leaving := self.processes[node]).send_signal(signal.SIGUSR2)
+        with (self.data / "state" / node / "lock").open() as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+        self.start(node)
+        try:
+            leaving.wait(30)
+        finally:
+            leaving.kill()
 
     def note_crashes(self) -> None:
         for node, process in self.processes.items():

@@ -1,4 +1,4 @@
-"""Faults in lanes, which overlap unless the run is serial: ledgers; verifiers and gateways; taps; settings; clocks."""
+"""Faults in lanes, which overlap unless the run is serial: one for each class in LANES."""
 
 import random
 import signal
@@ -63,6 +63,7 @@ class Lane:
     def stage(self, kind: str) -> Fault:
         everything = kind.endswith("everything")
         with (
+            self.cluster.ledgers if isinstance(self, Ledgers) else nullcontext(),
             (
                 self.cluster.services
                 if isinstance(self, Services) or kind.endswith("with_verifiers") or everything
@@ -367,13 +368,39 @@ class Clocks(Lane):
         self.step([self.rng.choice(named("witness") + named("exit"))])
 
 
-LANES = (Ledgers, Services, Taps, Settings, Clocks)
+class Upgrade(Lane):
+    """The runbook's rolling upgrade, to the program `next/chainwitness` beside the one under test."""
+
+    gap = (0.5, 2.0)
+
+    def install(self, node: str, program: Path) -> None:
+        cluster = self.cluster
+        with cluster.ledgers if node in LEDGERS else cluster.taps if node in TAPS else cluster.services:
+            if node in TAPS:  # A tap that has only just started may not be watching, and then cannot hand over.
+                wait_until(lambda: cluster.healthy([node]), 10)
+            cluster.reload(node, program)
+        self.hold(*self.gap)
+
+    def do_rolling_upgrade(self) -> None:
+        cluster, old = self.cluster, self.cluster.product
+        new, wavering = old.parent / "next" / old.name, self.rng.choice(TAPS)
+        for node in self.rng.sample(NODES, len(NODES)):
+            self.install(node, new)
+        self.install(wavering, old)
+        self.install(wavering, new)
+        cluster.product = new
+        finished = wait_until(lambda: cluster.command("upgrade", "finish").wait() == 0, 60)
+        cluster.note("upgraded" if finished else "stuck", "the upgrade")
+        self.install(wavering, new)
+
+
+LANES = (Ledgers, Services, Taps, Settings, Clocks, Upgrade)
 KINDS = [kind for lane in LANES for kind in lane.kinds()]
 GROUPS = {
     name: [kind for kind in kinds if not kind.startswith("long")]
     for name, kinds in {
         "none": [],
-        "all": [kind for kind in KINDS if kind not in Clocks.kinds()],
+        "all": [kind for kind in KINDS if kind not in Clocks.kinds() + Upgrade.kinds()],
         "clocks": Clocks.kinds(),
         "taps": Taps.kinds(),
         "settings": Settings.kinds(),
@@ -395,6 +422,8 @@ def take_turns(kinds: list[tuple[Lane, str]], serial: bool, start: float, end: f
             if time.time() + kind.startswith("long") * LONG_S[1] > end:
                 return done
             done.append(lane.stage(kind))
+            if isinstance(lane, Upgrade):
+                kinds.remove((lane, kind))
     return done
 
 

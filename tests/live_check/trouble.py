@@ -100,7 +100,7 @@ class Troubles:
     def heard(record: Record, start: float) -> float:
         """A tap with an old or empty disk is of no use until it has heard from the cluster."""
         if any(what.endswith("-disk") and start - 0.5 < at <= start for at, what, _ in record.run["events"]):
-            for fault in record.faults:
+            for fault in (fault for fault in record.faults if fault.name != "rolling_upgrade"):
                 start = max(start, fault.end) if fault.start < start + RESTART_S else start
         return start + RESTART_S
 
