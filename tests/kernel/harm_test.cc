@@ -192,6 +192,28 @@ TEST_P(ShaperHarmTest, N2763_ItFitsOneThatCountsEachPacketsOverhead) {
   expect_a_spell_to_fit("stab linklayer atm overhead 300 tbf rate 60mbit burst 6000 limit 7500");
 }
 
+// No packet follows the last sooner than the shaper's 57 µs. Without the move, none is lost.
+TEST_P(ShaperHarmTest, Open_N7500_SoDoesWhatIsParkedBehindASpell) {
+  if (CPU_COUNT(&all_cpus) < 2) GTEST_SKIP() << "it needs two CPUs";
+  add_bridge_and_cable();
+  OwnNetwork::run("tc qdisc add dev c root tbf rate 20mbit burst 2000 limit 2500");
+  start({{1, kLong}});
+  const auto drops = [] { return queue_drops().at(index_of("c")); };
+  for (int spell = 0; spell < 10 && drops() == 0; ++spell) {
+    watcher->gates()->set_schedule(1, kLong);
+    send_until_one_waits();
+    move_to(other_cpu());
+    for (int i = 0; i < 200; ++i) {
+      send();
+      for (const Nanos next = io::monotonic_now() + 60 * kMicrosecond; io::monotonic_now() < next;) {
+      }
+    }
+    ASSERT_NO_FATAL_FAILURE(wait_until([&] { return read_at.size() + drops() >= sent; }));
+  }
+  if (drops() == 0) GTEST_SKIP() << "the bug did not show this time";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drops(), 0), "drops");
+}
+
 // Before 6.5 any softirq may cost such a flood packets, so there the tagger must add none.
 TEST_P(HarmTest, N1391_AFloodFromASenderOfHighPriorityLosesNoneToAHold) {
   start({{1, kShut}});

@@ -1,6 +1,8 @@
 // Ports come and go while something holds Linux's lock on all interfaces.
 #include <fcntl.h>
 
+#include <random>
+
 #include "tests/kernel/played_rtnl.h"
 #include "tests/kernel/watcher_fixture.h"
 
@@ -181,6 +183,125 @@ TEST_F(KeeperTest, N5303_ANewTapDeviceIsWatchedAfterOneWaitForTheLock) {
   await_complete_logs();
   EXPECT_EQ(sink.got[0].size(), 1);
   EXPECT_THAT(sink.lapses, IsEmpty());
+}
+
+// Guests come, go and are renamed or readdressed, ports and keys change, and the lock comes and goes.
+class ChurningKeeperTest : public KeeperTest, public testing::WithParamInterface<int> {
+ protected:
+  static constexpr int kGuests = 4;
+
+  struct Frame {
+    Packet bytes;
+    Nanos from = 0;
+    Nanos to = 0;
+  };
+
+  auto port_of(int guest) {
+    return std::ranges::find(settings.ports(), name_of(guest), &pb::Port::interface);
+  }
+  bool is_put(int guest) { return port_of(guest) != settings.ports().end(); }
+
+  void change(int guest, const std::string& how) {
+    OwnNetwork::run(
+        fmt::format("ip link set dev {0} down && ip link set dev {0} {1} up", names.at(guest), how));
+  }
+
+  // Only a frame of a port's own interface, under its own name, must be accounted for.
+  void pass_frame(int guest) {
+    Frame frame{numbered_frame(++frames), io::monotonic_now()};
+    if (!try_to_send(frame.bytes, {}, names.at(guest).c_str())) return;
+    Packet got(frame.bytes.size());
+    if (pollfd file{guests.at(guest).get(), POLLIN}; poll(&file, 1, 100) <= 0) return;
+    ASSERT_GT(read(guests.at(guest).get(), got.data(), got.size()), 0);
+    frame.to = io::monotonic_now();
+    story += fmt::format(" #{}", frames);
+    if (is_put(guest) && names.at(guest) == name_of(guest) && !strangers.contains(guest))
+      owed.push_back(frame);
+  }
+
+  void act(int guest, int deed) {
+    const bool runs = guests.contains(guest);
+    if (deed == 1 || deed == 7) drain();  // As a tap does before new settings.
+    if (deed == 0 && !is_put(guest)) {
+      put_port(guest);
+      story += " put";
+    } else if (deed == 1 && is_put(guest) && random() % 2 == 0) {
+      settings.mutable_ports()->erase(port_of(guest));
+      watcher->set_chain(settings);
+      story += " unput";
+    } else if (deed <= 3 && !runs) {
+      boot(guest);
+      names[guest] = name_of(guest);
+      strangers.erase(guest);
+      story += " boot";
+    } else if (deed == 4 && runs) {
+      guests.erase(guest);
+      story += " stop";
+    } else if (deed == 5 && runs) {
+      const std::string name = names[guest] == name_of(guest) ? fmt::format("x{}", guest) : name_of(guest);
+      change(guest, "name " + name);
+      names[guest] = name;
+      story += " rename";
+    } else if (deed == 6 && runs) {
+      if (strangers.erase(guest) == 0) strangers.insert(guest);
+      change(guest, fmt::format("address fe:00:00:00:0{}:0{}", strangers.contains(guest) ? 9 : 1, guest));
+      story += " readdress";
+    } else if (deed == 7) {
+      settings.set_version(settings.version() + 1);
+      settings.set_key(std::to_string(settings.version()));
+      watcher->set_chain(settings);
+      story += " key";
+    } else if (deed == 8) {
+      lock ? lock.reset() : void(lock.emplace());
+      story += lock ? " lock" : " unlock";
+    } else if (deed == 9) {
+      PlayedRtnl::give_keeper_a_turn();
+      story += " turn";
+    } else if (runs) {
+      pass_frame(guest);
+    }
+  }
+
+  void check_the_logs() {
+    drain();
+    const Nanos through = watcher->audited_through();
+    std::erase_if(owed, [&](const Frame& frame) {
+      if (through < frame.to) return false;
+      const auto covers = [&](const tap::Lapse& lapse) {
+        return lapse.from <= frame.to && lapse.to >= frame.from;
+      };
+      const bool is_logged = std::ranges::count(sink.got[0], in_vxlan(frame.bytes, 1)) == 1;
+      EXPECT_TRUE(is_logged || std::ranges::any_of(sink.lapses, covers))
+          << "frame " << packet::load_be16(&frame.bytes[18]) << story;
+      return true;
+    });
+  }
+
+  std::mt19937 random{static_cast<uint32_t>(GetParam())};
+  std::map<int, std::string> names{{1, name_of(1)}};
+  std::set<int> strangers;
+  std::vector<Frame> owed;
+  uint16_t frames = 0;
+  std::string story;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, ChurningKeeperTest, testing::Range(0, 4));
+
+TEST_P(ChurningKeeperTest, LogsNeverPassAFrameThatTheyNeitherHaveNorExcuse) {
+  lock.emplace();
+  for (int step = 0; step < 80 && !HasFailure(); ++step) {
+    const int guest = 1 + static_cast<int>(random() % (2 + GetParam() % (kGuests - 1)));
+    story += fmt::format(";{}", guest);
+    act(guest, static_cast<int>(random() % 14));
+    const Nanos end = io::monotonic_now() + std::array{0, 0, 3, 40}[random() % 4] * kMillisecond;
+    while (io::monotonic_now() < end) {
+      check_the_logs();
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+  }
+  lock.reset();
+  await_complete_logs();
+  check_the_logs();
+  EXPECT_TRUE(owed.empty());
 }
 
 }  // namespace
