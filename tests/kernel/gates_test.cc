@@ -447,6 +447,34 @@ TEST_P(StalledGatesTest, N6551_AStallDoesNotSpreadToTheCpuThatAConnectionMovesTo
   EXPECT_TRUE(went_on);
 }
 
+// Looks may be far apart, so only those that were made while the packet waited show that it has stalled.
+TEST_P(StalledGatesTest, N7501_TheLogEndsBeforeAParkedPacketUntilItsStallIsTold) {
+  leave_a_stalled_cpu(50);
+  send();
+  const Nanos parked_by = io::monotonic_now();
+  const uint32_t parked = sent - 1;
+  std::vector<tap::Lapse> stalls;
+  Nanos first_look = kForever;
+  Nanos last_look = kLongAgo;
+  wait_until([&] {
+    const Nanos before = io::monotonic_now();
+    const Nanos through = watcher->gates()->sent_through(stalls);
+    first_look = std::min(first_look, io::monotonic_now());
+    receive();
+    if (!read_at.contains(parked)) {
+      last_look = before;
+      EXPECT_TRUE(through < parked_by || !stalls.empty());
+    }
+    return through > parked_by && read_at.contains(parked);
+  });
+  if (last_look - tap::kLeastStall < first_look) GTEST_SKIP() << "the bug did not show this time";
+  EXPECT_TRUE(std::ranges::any_of(stalls, [&](const tap::Lapse& stall) {
+    return stall.chain == 1 && stall.from <= parked_by && stall.to >= last_look;
+  }));
+  EXPECT_EQ(std::ranges::count(stalls, ChainId{2}, &tap::Lapse::chain), 0);
+  expect_all_in_order();
+}
+
 TEST_P(StalledGatesTest, AFloodThatLeavesAStalledCpuStaysInOrder) {
   leave_a_stalled_cpu(20);
   flood(5000);

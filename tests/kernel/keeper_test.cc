@@ -299,9 +299,10 @@ TEST_P(ChurningKeeperTest, LogsNeverPassAFrameThatTheyNeitherHaveNorExcuse) {
     }
   }
   lock.reset();
-  await_complete_logs();
-  check_the_logs();
-  EXPECT_TRUE(owed.empty());
+  drain_slowly_until([&] {
+    check_the_logs();
+    return owed.empty();
+  });
 }
 
 }  // namespace

@@ -149,6 +149,42 @@ TEST_F(WatchedPumpTest, N7200_ATaggersLogIsCompleteOnlyAsFarAsItsAudit) {
   }
 }
 
+// The spell lasts a quarter of a second, and so stands in for a stall.
+TEST_F(WatchedPumpTest, N7501_NorPastAHeldPacketBeforeItsStallIsTold) {
+  pump.reset();
+  open(false, tap::Role::kTagger);
+  io::OwnNetwork::run(
+      "ip link add name a up type veth peer name b && ip link set dev b up && "
+      "ip address add 192.0.2.8/24 dev a && ip neighbour add 192.0.2.9 lladdr 02:00:00:00:00:09 dev a");
+  own.emplace(std::move(*io::UdpSocket::open("192.0.2.8:0")));
+  pb::Chain tagged = tap::default_chain(1, Key{});
+  tagged.set_vni(kVni);
+  tagged.set_max_delay_us(1'000'000);
+  tagged.mutable_tagger()->set_node("tap");
+  tagged.mutable_tagger()->add_points("a:tx:5001");
+  ASSERT_TRUE(pump->set_chain(tagged));
+  pull({.subscribe = {{.key = {1}}}});
+  kernel::Gates& gates = *pump->watcher()->gates();
+  gates.hold_until(kForever);
+  gates.set_schedule(1,
+                     {5, 6, 0, INT64_MAX, {.cell_shift = 12, .hold_cells = 63, .levels = 1, .marks = 60000}});
+  const Nanos limit = io::monotonic_now() + 60 * kSecond;
+  Nanos sent = 0;
+  for (; gates.stats().held == 0; std::this_thread::sleep_for(std::chrono::milliseconds(5))) {
+    send(kEnters, kernel::numbered_frame(1), "192.0.2.9");
+    sent = io::monotonic_now();
+    ASSERT_LT(sent, limit);
+  }
+  bool is_told = false;
+  for (Nanos through = kLongAgo; through < sent; std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
+    ASSERT_LT(io::monotonic_now(), limit);
+    const tap::PullAnswer answer = *pump->pull({.sequence = sequence++});
+    is_told |= std::ranges::count(answer.lapses, tap::Lapse::Kind::kStall, &tap::Lapse::kind) > 0;
+    through = answer.through;
+  }
+  EXPECT_TRUE(is_told);
+}
+
 TEST_F(WatchedPumpTest, AShedChainsPacketsAreCountedExactlyAndNotLogged) {
   start();
   std::array<uint64_t, 2> counted{};

@@ -151,6 +151,7 @@ extern "C" __attribute__((noinline)) int park(__sk_buff* frame, const Passage* p
     parking.probed_at = passage->time;
   }
 
+  if (current(queue->in) == current(queue->cleared)) queue->taken_at = passage->time;
   queue->taken_until = ~__u64{0};
   __sync_fetch_and_add(&parked_count(*state, passage->sent != 0), 1);
   const __u32 ticket = __sync_add_and_fetch(&queue->in, 1);
