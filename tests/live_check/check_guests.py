@@ -144,8 +144,8 @@ class Check:
         """K47: a drop and an injection in one connection, on one hop and within its limit, read as a modification."""
         one, other = (self.run["packets"][deed["packet"]] for deed in deeds)
         return (
-            {(deed["kind"], deed["where"]) for deed in deeds} == {(k, deeds[0]["where"]) for k in ("drop", "inject")}
-            and one["connection"] == other["connection"]
+            one["connection"] == other["connection"]
+            and {(d["kind"], d["where"]) for d in deeds} == {(kind, deeds[0]["where"]) for kind in ("drop", "inject")}
             and abs(one["done"] - other["done"]) < NEAR_S
         )
 
@@ -181,7 +181,12 @@ class Check:
                 tellers[index].append(number)
         # The deeds with the least excuse choose first. If both matchings succeed, one exists that does both jobs.
         silences = [self.if_untold(packet) for packet in packets]
-        order = sorted(range(len(packets)), key=lambda at: (SILENCES.index(silences[at]), self.deeds[at]["honest"]))
+        staged = [deed for deed in self.deeds if not deed["honest"]]
+        ranks = [
+            (SILENCES.index(silence), any(self.are_one_change(deed, other) for other in staged), deed["honest"])
+            for deed, silence in zip(self.deeds, silences)
+        ]
+        order = sorted(range(len(packets)), key=ranks.__getitem__)
         owners: dict[int, int] = {}
         unmatched({index: tellers[index] for index in order}, owners)
         told = {index: claims[number] for number, index in owners.items()}
@@ -192,8 +197,9 @@ class Check:
                 self.counts[f"{kind}_told"] += 1
                 self.counts[f"{kind}_told_only_as_sequels"] += told[index][2]
             elif any(
-                claim[1]["kind"] == "modify" and self.are_one_change(deed, self.deeds[other])
-                for other, claim in told.items()
+                self.are_one_change(deed, self.deeds[other])
+                and any(claims[number][1]["kind"] == "modify" for number in tellers[other])
+                for other in told
             ):
                 self.counts[f"{kind}_told_as_half_a_change"] += 1
             elif silences[index]:
