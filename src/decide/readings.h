@@ -15,7 +15,7 @@ struct Outlook {
   Nanos traced = kForever;     // ...and none whose bytes have turned up below can still give a clue.
   Nanos entry_gap = kLongAgo;  // How far gaps reach.
   Nanos exit_gap = kLongAgo;
-  Nanos hiding = kLongAgo;        // The end of the last gap, but for the chain's start.
+  Nanos hiding = kLongAgo;        // The last forgotten loss, or end of a gap but for the chain's start.
   Nanos last_missing = kLongAgo;  // When a packet last went missing, and when a stranger last came out.
   Nanos last_stranger = kLongAgo;
   Nanos last_recalled = kLongAgo;  // When an exit with no entry last passed for a copy that may be inside.
@@ -42,6 +42,7 @@ class Readings {
 
  private:
   bool is_troubled(const Half& half) const;
+  bool may_hide_loss(int hop, const Half& extra) const;
   void add_for_missing(Finding& finding, const Half& half) const;
   void add_for_extra(Finding& finding, const Half& half) const;
 

@@ -317,5 +317,59 @@ TEST(VeryLatePacket, N7451_IsCountedOnceAcrossACount) {
   }
 }
 
+// A hop loses or holds packets of one connection, and after 6 s the verifier restarts or counts. A checkpoint
+// has no room for the names of so many, and a count keeps none.
+void check_forgotten(size_t slow_hop, Nanos lasts, const std::function<Nanos(uint32_t serial)>& hold_of) {
+  for (const bool is_counted : {false, true}) {
+    SCOPED_TRACE(fmt::format("hop {}, for {} s, counted: {}", slow_hop, lasts / kSecond, is_counted));
+    PlayedChain chain;
+    uint64_t deeds = 0;
+    chain.play = [&](size_t hop, const Datagram& datagram) {
+      const Nanos hold = hop == slow_hop ? hold_of(PlayedChain::serial(datagram)) : 0;
+      if (hold == 0) return false;
+      if (hold < kForever) chain.deliver(hop, datagram, hold);
+      ++deeds;
+      return true;
+    };
+    chain.world.after(6 * kSecond, [&] {
+      if (!is_counted) return chain.verifier->restart();
+      chain.verifier->after(0, [&] { chain.verifier->program<SimVerifier>()->service.give_up_backlog(1); });
+    });
+    chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, kSecond / 2000, lasts);
+    chain.findings();
+
+    const Alternative truth{Kind::kDrop, slow_hop == 2 ? "firewall>ids" : "dpi"};
+    uint64_t told = 0;
+    uint64_t not_as_drops = 0;
+    std::set<std::string> wrong;
+    for (const Verdict& verdict : chain.saved().verdicts) {
+      for (const Finding& found : verdict.findings) {
+        told += found.packets;
+        if (Alternative{found.kind, found.where} == truth) continue;
+        ++not_as_drops;
+        if (std::ranges::count(found.others, truth) == 0) wrong.insert(format_findings({found}));
+      }
+    }
+    EXPECT_THAT(wrong, IsEmpty());
+    EXPECT_LE(told, deeds);
+    EXPECT_GT(not_as_drops, 0);
+  }
+}
+
+TEST(VeryLatePacket, N7403_MayBeLateThoughItsNameIsForgotten) {
+  for (const size_t hop : {2, 5}) {
+    check_forgotten(hop, 18 * kSecond,
+                    [](uint32_t serial) { return serial < 6000 && serial % 2 == 1 ? 14 * kSecond : 0; });
+  }
+}
+
+// It comes out just after another has gone in for good, as that one's altered form would.
+TEST(VeryLatePacket, N7403_MayBeLateThoughItComesOutInThePlaceOfAnother) {
+  check_forgotten(2, 27 * kSecond, [](uint32_t serial) -> Nanos {
+    if (serial == 1) return 25 * kSecond + PlayedChain::kHopTime;
+    return (serial < 6000 && serial % 2 == 1) || serial == 50'001 ? kForever : 0;
+  });
+}
+
 }  // namespace
 }  // namespace cw::lab::uneven_shedding_test
