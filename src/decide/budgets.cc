@@ -25,7 +25,9 @@ uint64_t GapCounts::pay(const Half& half, uint64_t count) {
     if (account == left_.end()) return can_pay(half) ? count : count - owed;
     const uint64_t some = std::min(owed, account->second);
     owed -= some;
-    if ((left_[account->first] -= some) == 0) left_.erase(account);
+    uint64_t& left = left_[account->first];
+    left -= some;
+    if (left == 0) left_.erase(account);
   }
   return count;
 }

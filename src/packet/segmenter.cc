@@ -201,10 +201,11 @@ Parsed Segmenter::write_header(size_t index, std::span<uint8_t, kLongestPlainHea
 
 Segmenter Segmenter::in_copy(Bytes copy) const {
   assert(is_plain_tcp() && copy.size() == frame().size());
-  Segmenter moved = *of(copy, segment_size_, Layer::kOutermost);
-  moved.keeps_id_ = keeps_id_;
-  moved.keeps_cwr_ = keeps_cwr_;
-  return moved;
+  std::optional<Segmenter> moved = of(copy, segment_size_, Layer::kOutermost);
+  assert(moved);
+  moved->keeps_id_ = keeps_id_;
+  moved->keeps_cwr_ = keeps_cwr_;
+  return *moved;
 }
 
 bool Segmenter::is_cut_like(const Segmenter& other) const {
