@@ -159,8 +159,8 @@ class LedgerAccess {
 
   template <typename Answer>
   Done<std::string> parsing(uint32_t group, std::optional<std::string> tenant, Done<Answer> done) {
-    return [this, group, tenant = std::move(tenant), done = std::move(done)](const Result<std::string>& bytes,
-                                                                             Nanos asked_at) {
+    return [=, this, tenant = std::move(tenant), done = std::move(done)](const Result<std::string>& bytes,
+                                                                         Nanos asked_at) {
       Result<Answer> answer = bytes ? parse_message<Answer>(*bytes) : bytes.error();
       if constexpr (requires { answer->withdrawn(); }) {
         if (answer) learn(answer->withdrawn());
