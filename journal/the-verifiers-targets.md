@@ -52,7 +52,7 @@ It came again in two of the old build's three kills of that size beside builds, 
 | Injections | 3 | Those that the bench printed were sequels, which it does not add up |
 | Packets with no verdict of their own | | 1.6 million, under `tap_blind` records |
 
-So no drop was false or missed. The bench cuts its examples short, so we did not see every injection. With spill threads no chain was given up in a run that was 22 s behind. At a load of 130 seven were, and after a kill there two deeds are not accounted for ([N7300](bugs/N7300-starved-heir-leaves-deeds-untold.md)).
+So no drop was false or missed. The bench cuts its examples short, so we did not see every injection. With spill threads no chain was given up in a run that was 22 s behind. At a load of 130 seven were, and after a kill there two deeds were not accounted for. They were most likely sequels, which the bench now adds up ([N7300](bugs/N7300-starved-heir-leaves-deeds-untold.md)).
 
 ## The busy server
 

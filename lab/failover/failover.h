@@ -30,6 +30,7 @@ class Failover {
   struct Figures {
     Differences differences;
     std::vector<std::string> untrue_chains;  // Those whose verdicts do not add up to what was done.
+    uint64_t counted_chains = 0;             // Those with an open-ended record.
     std::array<uint64_t, 4> verdicts{};      // By ListedVerdict::State.
     uint64_t open_blocks = 0;                // In the first verifier, just before the disturbance.
 

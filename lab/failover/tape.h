@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "lab/failover/halves.h"
 #include "lab/path/path.h"
 #include "tap/log.h"
 
@@ -35,7 +36,7 @@ struct ChainTotals {
   // Of those, the ones after which the function let nothing out while it might still hold them. Verdicts may
   // tell these as `function_silent`, and leave this at 0.
   uint64_t lone_drops = 0;
-  std::map<std::pair<Kind, std::string>, uint64_t> findings;  // Packets, by kind and place.
+  PacketsByDeed findings;
 
   bool operator==(const ChainTotals&) const = default;
 };

@@ -40,8 +40,10 @@ T or_throw(Result<T> result) {
 void read_in_full(std::string_view line, ListedVerdict& listed, VerdictList& list) {
   const Verdict verdict = or_throw(verdict_from_json(json::parse(line)));
   listed.state = verdict.outcome == Outcome::kTampered ? ListedVerdict::kTampered : ListedVerdict::kUnknown;
-  for (const Finding& finding : verdict.findings)
+  for (const Finding& finding : verdict.findings) {
     list.totals.findings[{finding.kind, finding.where}] += finding.packets;
+    if (finding.sequels > 0) list.sequels[{finding.kind, finding.where}] += finding.sequels;
+  }
   if (!verdict.findings.empty()) list.findings[listed.digest] = format_findings(verdict.findings);
   if (listed.state == ListedVerdict::kUnknown) {
     listed.is_silent = verdict.reason == Reason::kFunctionSilent;

@@ -53,13 +53,22 @@ std::string untruths(ChainTotals done, const VerdictList& list) {
   const auto compare = [&](std::string_view what, uint64_t was, uint64_t is) {
     if (was != is) text += fmt::format("; {}: {} done, {} told", what, was, is);
   };
-  compare("packets", done.packets, told.packets);
-  compare("policy drops", done.policy_drops, told.policy_drops);
+  const auto compare_part = [&](std::string_view what, uint64_t was, uint64_t is) {
+    if (!list.open_ended || is > was) compare(what, was, is);
+  };
+  compare_part("packets", done.packets, told.packets);
+  compare_part("policy drops", done.policy_drops, told.policy_drops);
   compare("silences", std::min(done.lone_drops, silent), silent);
+  if (list.open_ended) {
+    text += miscounts(done.findings, told.findings, list.sequels);
+    if (text.empty()) return text;
+  }
   for (const auto& [deed, packets] : told.findings) done.findings.try_emplace(deed);
   for (const auto& [deed, packets] : done.findings)
     compare(fmt::format("{} at {}", name_of(deed.first), deed.second), packets, told.findings[deed]);
   if (text.empty()) return text;
+  for (const auto& [deed, packets] : list.sequels)
+    text += fmt::format("; {} sequels of {} at {}", packets, name_of(deed.first), deed.second);
   for (const auto& [reason, packets] : list.unknown_packets)
     text += fmt::format("; {} packets read {}", packets, name_of(reason));
   return text;

@@ -28,9 +28,11 @@ struct VerdictList {
   bool open_ended = false;  // Some record stands for blocks that have no verdict of their own.
   std::map<uint32_t, std::string> findings;  // Or the reason, in words, by their verdict's digest.
   std::map<Reason, uint64_t> unknown_packets;
+  PacketsByDeed sequels;
 };
 
-// Each total in which a chain's verdicts differ from what was done, or nothing.
+// Each total in which a chain's verdicts differ from what was done, or nothing. A chain with an open-ended
+// record is held to what a count promises.
 std::string untruths(ChainTotals done, const VerdictList& list);
 
 // How a run's verdicts differ from a reference run's. Each counts verdicts, but for the last.

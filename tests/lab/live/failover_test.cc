@@ -69,6 +69,32 @@ TEST(Untruths, AFunctionMayBeCalledSilentOnlyAsOftenAsItWas) {
   EXPECT_FALSE(is_true(0, 1, 10));
 }
 
+TEST(Untruths, N7300_ACountMustTellEachMissingAndExtraPacket) {
+  using enum Kind;
+  const ChainTotals done{.packets = 10,
+                         .findings = {{{kDrop, "a>b"}, 1}, {{kModify, "a>b"}, 1}, {{kReroute, "b"}, 1}}};
+  const auto is_true = [&](const PacketsByDeed& deeds, const PacketsByDeed& sequels, uint64_t packets = 4,
+                           bool open_ended = true) {
+    const ChainTotals told{.packets = packets, .findings = deeds};
+    return untruths(done, {.totals = told, .open_ended = open_ended, .sequels = sequels}).empty();
+  };
+  const PacketsByDeed drops{{{kDrop, "a>b"}, 3}};
+  const PacketsByDeed extras{{{kInject, "a>b"}, 1}, {{kInject, "b>c"}, 1}};
+  EXPECT_TRUE(is_true(drops, extras));
+  EXPECT_TRUE(is_true(extras, drops));
+  EXPECT_TRUE(is_true(done.findings, {}));
+  EXPECT_TRUE(is_true(done.findings, extras));
+  EXPECT_FALSE(is_true(done.findings, drops));
+  EXPECT_FALSE(is_true(drops, extras, 11));
+  EXPECT_FALSE(is_true(drops, extras, 10, false));
+  EXPECT_FALSE(is_true(done.findings, {}, 4, false));
+  EXPECT_FALSE(is_true({{{kDrop, "a>b"}, 2}}, extras));
+  EXPECT_FALSE(is_true({{{kDrop, "b>c"}, 3}}, extras));
+  EXPECT_FALSE(is_true(drops, {{{kInject, "a>b"}, 1}}));
+  EXPECT_FALSE(is_true(drops, {{{kInject, "a>b"}, 2}, {{kInject, "b>c"}, 1}}));
+  EXPECT_FALSE(is_true({{{kDrop, "a>b"}, 3}, {{kInject, "a>b"}, 1}}, {{{kInject, "b>c"}, 1}}));
+}
+
 // A replay guesses the path's delay afresh, so a block that was only just confirmed may not be again.
 TEST(Failover, VerdictsSurviveACrashAndADisturbedMove) {
   const auto failover = Failover::prepare({.flows = 2000,
