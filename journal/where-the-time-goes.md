@@ -70,6 +70,8 @@ No finding was false, no harmed block was clean and no verdict was lost. Of 121,
 
 **What made it easier than a real fleet.** 91% of the packets were on 117 servers, in trains, and 3% of the chains crossed machines. **What made it harder:** 50 servers shared 8 cores with the lab, and the lab's own links stand still when the cloud takes their CPU.
 
+[The last full run](fleet-with-faults.md#where-the-time-went) has the same tables after all of this round's work.
+
 ## After the first speed work
 
 The full size was not run again, since a run takes over a third of what we may borrow, and the run with faults is still to come. These are three alternating runs of the released ee3e5331 and of 73e7c63a, on 32 idle EPYC cores.

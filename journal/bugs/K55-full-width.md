@@ -9,7 +9,7 @@ Class: LATE
 
 **Cause.** A limit of capacity. [performance.md](../../docs/performance.md) has the runs.
 
-**Fix.** In part. In [the full run](../full-fleet.md) the control plane had room, but servers that were short of CPU fell behind.
+**Fix.** In part. In [the full run](../full-fleet.md) the control plane had room, but servers that were short of CPU fell behind. They [still do](../fleet-with-faults.md).
 
 **Test.** None can show it in CI. It took 1,000 machines that were short of CPU. The simulator counts no CPU, and a real cluster that is starved on purpose would only test CI's speed.
 

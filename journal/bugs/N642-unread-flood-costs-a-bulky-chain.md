@@ -13,7 +13,7 @@ never shed, and a witness with permissions may need seconds for it. Those blocks
 **Fix.** None. A lone chain is promised three quarters of the ring in a pause, and a program cannot take a record back. A ring for each tenant would mend it, but a witness orders all its records by one ring.
 Shedding a burst that has lost nothing was rejected, since a flood of large packets could then have an innocent chain of small ones shed.
 
-**Why no rule for sharing can mend it,** by another developer (a model). This is proposed as a limit.
+**Why no rule for sharing can mend it,** by another developer (a model). A second model finds it sound for one flood. The entry stays open for what it does not cover.
 
 Let a tap have M bytes for records, serve T tenants, and keep c bytes of a chain that is alone while its reader is stopped. Let each tenant send just c, of bytes that cannot be compressed.
 Each would have fitted without the others. If no tenant may cost another such a record, all are kept, so T × c ≤ M. That holds whatever the tap does, even if it could take records back or had a ring for each tenant.
