@@ -89,10 +89,10 @@ So the target of 10 s was missed for the zone even on sound machines. We cannot 
 |---|---|---|
 | 803 and 6 | Packets in no block, and blocks with no packets, of one chain | The lab's times, on a machine with 44% stolen. Four blocks hold 926 packets, of which 123 fit; the rest are the 803. No verdict was lost ([N7402](bugs/N7402-starved-lab-loses-track.md)). |
 | 213 | A `drop` on a chain that crosses machines | Of the 189 that were kept, 177 are of the lab's own injected packets, whose trips it did not time ([N7404](bugs/N7404-lab-does-not-time-injected-packets.md)). The other 12 are of one second, and not traced. |
-| 89 | Sequels, on two starved chains | N7403 |
+| 89 | Sequels, on two starved chains | In part the product's: they lacked `drop` among their alternatives ([N7403](bugs/N7403-late-packet-forgotten-in-a-handoff.md), since mended). Some that had it were rejected too, and are not traced. |
 | 65 | A second reader could not read again | Two starved machines ended after the gateways had stopped. |
-| 13 | Packets out of order, on seven machines | N7600 |
-| 3 | A `drop` on the first link, on starved machines | N7601 |
+| 13 | Packets out of order, on seven machines | The tagger's holds, by a path that is not known ([N7602](bugs/N7602-reordered-in-a-short-stall.md)) |
+| 3 | A `drop` on the first link, on starved machines | Two may be false accusations that a held frame's stall caused ([N7501](bugs/N7501-stall-of-held-frames-is-told-too-late.md) and [N7600](bugs/N7600-late-stall-accuses-first-link.md), since mended). The third is likelier the lab's ([N7601](bugs/N7601-lab-times-each-stay-alone.md)). |
 
 The lab also saw 49,367 packets take over 350 ms between two of its stages.
 

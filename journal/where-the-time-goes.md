@@ -123,3 +123,17 @@ So the product's own gain on a typical server is about a half, and the lab's one
 
 Every deed was told, but for 12 that overflowing taps excused. With a third stolen, readers were current within 2.1 s. Servers that take trains do not degrade gently: past some point all their verdicts are late at once.
 Three of eba5e3e6's runs reordered a packet or two ([N5600](bugs/N5600-wrong-verdicts-once-in-singles.md)), and one of 7a7215c8's told a deed twice ([N6650](bugs/N6650-count-tells-a-change-twice.md)).
+
+## At the end of the round
+
+These are three alternating runs of ecedb3d, the first version that did the main job, and of c134ef7f, on 32 idle EPYC cores, with no wrong verdict. ecedb3d has only inline taps and an older lab, so the two are not like for like.
+
+| | ecedb3d | c134ef7f |
+|---|---|---|
+| The CPUs waited for the host, s | 0.2, 13, 72 | 0.6, 0.7, 26 |
+| 20 typical servers: thousands covered a core | 8.0, 7.2, 6.1 | 46.9, 47.3, 31.5 |
+| Timely coverage, % | 99.6, 99.4, 74 | 100, 100, 100 |
+| A busy server: thousands covered a core | 6.6, 5.0, 7.9 | 127, 48, 118 |
+| Timely coverage, % | 4.9, 4.6, 5.8, of the 224,000 to 271,000 packets/s that its lab could offer | 99.4, **45**, 99.8 |
+
+**Two figures are worse than at 86f753ec, and we have traced neither.** A typical server holds 9 to 11% of its packets, where it held 3 to 4. And one busy run covered 45% on a quiet host. Parking and the keeper came between, and no step was timed by itself.
