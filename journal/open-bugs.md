@@ -4,26 +4,14 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 
 ## Tenants' packets are harmed
 
-- [N6551](bugs/N6551-a-stall-spreads-to-other-cpus.md): A CPU that stalls with held frames stops each CPU that their connections move to, for up to a second.
-- [N6553](bugs/N6553-moving-connections-are-overtaken.md): Connections that keep changing their CPUs can still put their chain's packets out of order, now and then in silence.
-- [N6554](bugs/N6554-cpus-freeze-beside-another-tagger.md): With several taggers on the same CPUs, connections that keep changing CPU still stop them for a second.
-- [N6555](bugs/N6555-end-of-a-full-spell-is-overtaken.md): At a `tx` point, packets of a sender that keeps its CPU now and then overtake all that a long spell holds.
+- [N7500](bugs/N7500-parked-flood-overruns-a-shaper.md): A flood that changes its CPU during a spell can overrun a short shaper on the tagger's host, and lose packets.
+- [N7602](bugs/N7602-reordered-in-a-short-stall.md): On busy virtual machines, kernel taggers reordered 13 packets with no stall near a second.
+- [N7700](bugs/N7700-moving-sender-reordered-on-old-kernels.md): On Linux 6.1, holds at a veth's `rx` can put a local sender that keeps changing its CPU out of order.
 - [U23](bugs/U23-busy-kernel-tagger-adds-6.md): A busy kernel tagger adds 6.7 to 8.6 ms at p99 against a max_delay of 3, and a shared train holds other tenants' packets, even with carries = "none".
-
-## Tampering reads clean, or gets no finding
-
-- [N5250](bugs/N5250-junk-blinds-taps-before-its-link.md): Junk that overloads one tap can make the taps before its link shed the chain too, so drops there get no finding.
-- [N6501](bugs/N6501-filters-stay-full-at-a-higher-rate.md): Above about 2.2 million packets/s on one chain, a firewall in the kernel can inject with no finding until its witness is sure of all names.
 
 ## Other wrong answers
 
-- [N6603](bugs/N6603-whole-ledger-stands-still.md): if a whole verdict group stands still unawares while a verifier is cut off, its stale chains read as current.
-- [N6650](bugs/N6650-count-tells-a-change-twice.md): while a chain is counted, one changed packet may be told as two deeds.
-- [N6700](bugs/N6700-wrong-verdict-once-in-bench-cloud.md): One run of `bench cloud` counted a wrong verdict, and its details were not kept.
-
-## Crashes and hangs
-
-- [K59](bugs/K59-memory-past-its-limit.md): a verifier can outgrow `memory_mib`.
+- [N7603](bugs/N7603-stalls-that-a-tagger-does-not-tell.md): A frame that a kernel tagger keeps for about 2 s, or while its process stands still too, may still read as dropped.
 
 ## Late answers
 
@@ -38,7 +26,8 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 - [N1745](bugs/N1745-control-past-its-size.md): group 0 cannot add 160,000 chains, and a lost zone moves a few needlessly.
 - [N1812](bugs/N1812-one-verifier-falls-behind-500000-flows.md): One verifier falls behind 500,000 flows.
 - [N2924](bugs/N2924-overload-costs-neighbours-coverage.md): Beside a lasting flood, other tenants keep 80 to 100% of their timely coverage, where they should keep 99%.
-- [N6605](bugs/N6605-idle-chain-behind-once.md): one read called an idle chain behind, with no fault staged.
+- [N7202](bugs/N7202-late-for-a-moment-in-a-cloud.md): While guests stop, a chain is now and then over 2 s behind for a moment, and `status` says `STUCK`.
+- [N7203](bugs/N7203-some-logs-still-wait-for-linuxs-lock.md): At a card or a container's port, and in a reload or a change of points, verdicts still wait for Linux's lock on all interfaces.
 - [P27](bugs/P27-drain-after-new-keys.md): draining thousands of chains after new keys skips their backlogs.
 - [U30](bugs/U30-750-servers-outside-faults-timely.md): On 750 servers, outside faults, timely coverage was 92.4% and 0.6% of verdicts took over 2 s.
 
@@ -52,20 +41,18 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 - [N1260](bugs/N1260-new-permission-forgets-blocked-packets.md): a blocked packet that leaves twice after a new permission is only doubted.
 - [N1500](bugs/N1500-reordering-without-entry.md): Without `--entry`, steady reordering of fast traffic still leaves many blocks unknown.
 - [N1520](bugs/N1520-late-clock-reading-beside-a-fork.md): In 1 of 15 runs with the fix, a tagger read no_evidence and tap_blind for seconds, with no known cause.
-- [N1645](bugs/N1645-full-speed-tcp-is-not-clean.md): TCP at full speed does not read clean.
 - [N1802](bugs/N1802-needless-doubt-in-a-sweep.md): About four of 100,000 simulated seeds doubt more than the checker allows.
 - [N2880](bugs/N2880-restarted-replica-cannot-date-a-change.md): If a wall clock is 2 s off, and both a verifier and its replica of group 0 were away across a new `may_drop`, earlier drops in its backlog get no finding.
 - [N2964](bugs/N2964-starved-chain-skips-a-pause-as-blind.md): On a server that leaves its verifier under a tenth of a core, a witness's pause under a bulk transfer can cost the chain 30 s as `tap_blind` at every tap.
 - [N3043](bugs/N3043-nat-shortens-segment-clean.md): In capture files, a NAT that may drop can cut the end off a TCP segment, and its block is only unknown.
-- [N3340](bugs/N3340-left-out-frames-fill-a-share.md): On a trunk, a flood that a chain leaves out by protocol or port, or by direction at the witness of a function with `reject`, takes that chain's room in a paused tap's ring.
-- [N3341](bugs/N3341-merged-tunnel-frame-begins-no-spell.md): On Debian's Linux 6.12.124 no spell begins with a merged frame in a tunnel, so a chain of only such frames cannot carry its MACs.
 - [N3380](bugs/N3380-reload-loses-left-chains-log.md): A reload of a witness that was taken out of a chain loses its unread log, so tampering in that backlog gets no finding.
 - [N4151](bugs/N4151-tight-chain-stays-counted.md): A busy chain whose share of `memory_mib` fits its steady load, but no replay, stays counted after one burst.
 - [N4300](bugs/N4300-deed-beside-overflow-only-doubted.md): In a few simulated seeds in 100,000, a deed beside a tap's overflow is only doubted, where the audit wants a finding.
 - [N4664](bugs/N4664-joiner-excuses-its-link.md): From an instance's listing until its tap is found up, a drop on the link to its stage is only doubted, though the packet was bound for another instance.
 - [N5202](bugs/N5202-two-seeds-read-unknown.md): Two simulated seeds read a few blocks as of unknown contents, for no cause that the checker knows.
 - [N5303](bugs/N5303-a-missed-frame-doubts-the-whole-side.md): A frame that a new port passes before its program is attached puts all of the chain's blocks of that time in doubt.
-- [N5304](bugs/N5304-taps-stall-at-a-port-change.md): While something else keeps Linux's lock on all interfaces busy, the taps of a server whose ports change fall silent for seconds.
+- [N7150](bugs/N7150-rollout-sometimes-under-99.md): about one simulated rollout in 50 covers under 99%.
+- [N7452](bugs/N7452-slewed-clock-puts-chains-behind.md): while a ledger leader's or a gateway's clock is slewed by 5% or more, healthy quiet chains read as behind.
 - [U7](bugs/U7-move-trimmed-checkpoint-excuses-injections.md): A function that may hold very many packets can inject with only a doubt for 30 s, after a move or a new key.
 - [U11](bugs/U11-capture-files-fewer-deeds-among.md): In capture files, fewer deeds among a NAT's lookalikes are found than at 207f277: 109, from 138.
 - [U34](bugs/U34-lone-chain-never-clean-beside.md): A lone chain is never clean beside Cilium, nftables ingress, RPS, generic XDP or a switch in user space, or under about 25 packets/s.
@@ -80,7 +67,6 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 - [N1760](bugs/N1760-cutting-shaper-hides-aimed-drops.md): Aimed drops pass for congestion, up to what the queue lost of other traffic, and are then not pushed by default.
 - [N1811](bugs/N1811-injection-leaves-its-block-under-overload.md): Under overload, an injection can leave its block.
 - [N3461](bugs/N3461-key-then-path-uncounts-injections.md): After one lost packet, a new key and then a new path, injections on any hop are shown as sequels with `packets: 0`.
-- [N6103](bugs/N6103-one-reorder-after-a-kill.md): One run of a test that kills the tagger during a long spell delivered a connection out of order.
 - [N6604](bugs/N6604-keepalive-uncounted-after-failover.md): after faults of verifiers, a harmed keepalive was told only as a sequel.
 - [U16](bugs/U16-about-30-s-after-upgrade.md): For about 30 s after an upgrade, a lost core or a move under tampering, real deeds are shown as sequels with packets: 0 and not counted.
 - [U42](bugs/U42-upgrade-raises-up-five-coverage.md): An upgrade raises up to five coverage_lost incidents a chain, and two restarts of 2 s within 30 s make a warning.
@@ -98,10 +84,7 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 - [N1804](bugs/N1804-first-block-names-no-connection.md): in the full fleet run, the checker could not match some blocks to packets.
 - [N1805](bugs/N1805-the-last-promise-check.md): five of the last eight live checks had violations.
 - [N1952](bugs/N1952-live-check-and-keepalives.md): two counts in streams of keepalives do not fit the live check.
-- [N5000](bugs/N5000-heavy-cgroup-test-fails-under-load.md): `N1391_OnlyAHeavyCgroupStopsTheHolds` often fails at `rx` on a loaded emulator.
-- [N5201](bugs/N5201-checker-lacks-the-lone-clock.md): About one simulated seed in 1,000 fails with `finding_missing`, since the checker does not know N3381's limit.
 - [N5803](bugs/N5803-pilot-loses-its-first-second.md): `Pilot_everything` once lost its first 0.8 s of packets on the last link, and failed on the `drop`.
-- [N6502](bugs/N6502-checker-ignores-unknown-dates.md): A simulated seed fails with `block_skipped_or_misnumbered`, since the checker goes by the dates of a record that has `dates_unknown`.
-- [N6701](bugs/N6701-late-cpu-test-distrusts-on-old-kernel.md): On an emulated Linux 6.1, `N2581_ALateCpuKeepsTheQueueThatAnotherJoins` often finds a harm at `rx`, so `make test-kernel` fails.
+- [N7402](bugs/N7402-starved-lab-loses-track.md): on machines with no idle core, the checker matched some blocks to no packets.
+- [N7601](bugs/N7601-lab-times-each-stay-alone.md): The lab may make a packet overdue on the first link, and not own up to it.
 - [U18](bugs/U18-two-starved-live-runs-each.md): Two starved live runs each had one wrong verdict about a drop that was never traced.
-- [U46](bugs/U46-checkers-keep-excuses-wider-than.md): The checkers keep excuses that are wider than their proofs or the promises.
