@@ -12,6 +12,7 @@ The chain's count was right, and both findings listed the truth.
 That fits the logs as well as the truth does, but then nothing shows that the connection had two deeds. That `Teller::free_counts` moved the count is from reading it.
 
 **Fix.** A finding names no connection if its half's mate was of that connection, and has been told alone.
+The first form missed a half that is told beside an untold twin, which a gap pays for. Later changes moved the seed to that case, and its test failed until the rule covered it.
 
 **A wrong guess.** The first was that the unlogged copy had proven the second deed. Mending that changed nothing.
 
