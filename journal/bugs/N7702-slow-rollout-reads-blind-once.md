@@ -1,0 +1,12 @@
+# N7702: Once, on a starved machine, an upgrade whose taps start slowly left packets of unknown contents.
+
+Status: open
+Class: CAUTIOUS
+
+**Found by.** A developer (a model), in one run of `rollout_meets_faults.py --slow-start` at a load of 120 on 32 cores.
+
+**How it showed.** 2,517 of 41,533 packets read `tap_blind`. The script's audit of 2,420 deeds found no wrong answer. Two more runs passed, at a like load.
+
+**Cause.** Not traced.
+
+**Test.** `Fixed_N6450_rollout_meets_faults--slow-start`, unchanged.
