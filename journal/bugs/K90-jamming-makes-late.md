@@ -22,3 +22,5 @@ and of the same seeds with 3%.
 
 **Counted.** A developer (a model) noted what the oldest round waited for, each time that it was over 2.1 s old in the test. Of 31 times, 21 were for the fate of a packet in its round,
 2 for a finding to be placed, and 8 were settled but for the MAC. A block waits for its whole round, so settling each block by itself is the fix left to try. It was not tried.
+
+**Also with no tampering,** where a tagger [holds nothing](../../docs/reference/holding.md#where-it-holds-nothing). In [two live runs](../promise-check-of-0.7.0.md) 38 and 16 verdicts of untouched chains took over 2 s in steady state, and the median of all was 1.85 s, not 1.0. Readers were told. That the cause is the same was not shown.

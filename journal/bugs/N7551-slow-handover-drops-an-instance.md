@@ -1,0 +1,18 @@
+# N7551: A tagger's reload that waits for Linux's lock can outlast a chain's patience with an instance, and tampering in those seconds gets no finding.
+
+Status: open
+Class: CAUTIOUS
+
+**Found by.** An outside tester (a model), in [the last check of the promises](../promise-check-of-0.7.0.md), on 316a6b6e.
+
+**How it showed.** Two runs of `tests/live_check/guests.py` went on at once, beside a whole CI, so that many ports changed on one kernel. In the one that had only an upgrade, floods and hasty ports, a reloaded tagger took 1.4 to 2.7 s from "is running" to "goes on with the logs".
+At three of the four such reloads under traffic, both tenants' chains went on without that instance. Each had 5 to 8 s of blind strays, and blocks that read `tap_blind` or `no_evidence`. Three deeds of those times were not named, and no block of them was clean.
+In a run by itself the handovers took 0.4 to 1.1 s, and nothing was of unknown contents.
+
+**Cause.** A chain goes on without an instance that is silent for about 1.5 s, and a tagger answers no pull from its predecessor's stop until it has taken over.
+That this time goes on waiting for the lock on all interfaces is [N7203](N7203-some-logs-still-wait-for-linuxs-lock.md)'s reading, and was not measured here. That entry has only the delay as its cost.
+A real server shares the lock with fewer taggers than these runs did. [The runbook](../../docs/runbooks.md#upgrade) says that tampering is told throughout an upgrade.
+
+**Plan.** Let the predecessor answer pulls until its successor has loaded its program and made its devices.
+
+**Test.** None fails for it.
