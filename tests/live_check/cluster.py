@@ -320,7 +320,7 @@ class Cluster:
         copy = self.folder / "disks" / f"{node}-{next(self.tables)}"
         with self.paused(node):
             time.sleep(0.03)
-            shutil.copytree(self.data / "state" / node, copy)
+            shutil.copytree(self.data / "state" / node, copy, ignore=shutil.ignore_patterns("handover"))
         return copy
 
     def replace_disk(self, node: str, copy: Path | None) -> None:
