@@ -11,6 +11,7 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 
 ## Other wrong answers
 
+- [N7552](bugs/N7552-dead-exit-unlabels-a-migration.md): If a server's taps die while a guest migrates to it, the migration's copies can be a critical `inject`.
 - [N7603](bugs/N7603-stalls-that-a-tagger-does-not-tell.md): A frame that a kernel tagger keeps for about 2 s, or while its process stands still too, may still read as dropped.
 
 ## Late answers
@@ -53,6 +54,9 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 - [N5303](bugs/N5303-a-missed-frame-doubts-the-whole-side.md): A frame that a new port passes before its program is attached puts all of the chain's blocks of that time in doubt.
 - [N7150](bugs/N7150-rollout-sometimes-under-99.md): about one simulated rollout in 50 covers under 99%.
 - [N7452](bugs/N7452-slewed-clock-puts-chains-behind.md): while a ledger leader's or a gateway's clock is slewed by 5% or more, healthy quiet chains read as behind.
+- [N7550](bugs/N7550-reloaded-tagger-suspects-a-bypass.md): After a reload, a tagger in tcx can take some of its `rx` points for bypassed, so their chains read `tap_blind` for about 4 s.
+- [N7551](bugs/N7551-slow-handover-drops-an-instance.md): A tagger's reload that waits for Linux's lock can outlast a chain's patience with an instance, and tampering in those seconds gets no finding.
+- [N7702](bugs/N7702-slow-rollout-reads-blind-once.md): Once, on a starved machine, an upgrade whose taps start slowly left packets of unknown contents.
 - [U7](bugs/U7-move-trimmed-checkpoint-excuses-injections.md): A function that may hold very many packets can inject with only a doubt for 30 s, after a move or a new key.
 - [U11](bugs/U11-capture-files-fewer-deeds-among.md): In capture files, fewer deeds among a NAT's lookalikes are found than at 207f277: 109, from 138.
 - [U34](bugs/U34-lone-chain-never-clean-beside.md): A lone chain is never clean beside Cilium, nftables ingress, RPS, generic XDP or a switch in user space, or under about 25 packets/s.
@@ -87,4 +91,5 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 - [N5803](bugs/N5803-pilot-loses-its-first-second.md): `Pilot_everything` once lost its first 0.8 s of packets on the last link, and failed on the `drop`.
 - [N7402](bugs/N7402-starved-lab-loses-track.md): on machines with no idle core, the checker matched some blocks to no packets.
 - [N7601](bugs/N7601-lab-times-each-stay-alone.md): The lab may make a packet overdue on the first link, and not own up to it.
+- [N7701](bugs/N7701-log-goes-on-after-a-restore.md): Once, on a starved machine, a reader who resumed after a restore got packets of a flow that it had been shown before the loss.
 - [U18](bugs/U18-two-starved-live-runs-each.md): Two starved live runs each had one wrong verdict about a drop that was never traced.
