@@ -1,7 +1,7 @@
 # The outside check of the promises, for 0.7.0
 
 A tester (a model) that wrote none of the product listed the promises again, from the requirements, the README, the manual and [promises.md](../lab/promises.md). It then recorded what clients sent and read while nodes failed.
-**The final runs are of 4ae7d542. Later commits were not run.** All had eight cores of a machine that a whole CI kept at a load of 75 to 140, often two runs at once. So their coverage is no measure of the product.
+**The final runs are of 4ae7d542, and two more of d40f3e24. Later commits were not run.** All had eight cores of a machine that a whole CI kept at a load of 40 to 140, often two runs at once. So their coverage is no measure of the product.
 
 No record has a false clean, a false finding, a hidden deed, a lost or changed verdict, changed or reordered packets, or a read of another tenant. **One has a wrong answer:** a migration raised a critical incident ([N7552](bugs/N7552-dead-exit-unlabels-a-migration.md)).
 Two bugs of reloads cost coverage and say so: [N7550](bugs/N7550-reloaded-tagger-suspects-a-bypass.md) and [N7551](bugs/N7551-slow-handover-drops-an-instance.md). None of the three is fixed.
@@ -37,6 +37,8 @@ Two bugs of reloads cost coverage and say so: [N7550](bugs/N7550-reloaded-tagger
 | guests 11 | An upgrade, 4 floods, 9 of ledgers; 109 ports, 41 migrations | 84,915; 162, all told | None. Nothing was of unknown contents once traffic began. All 10 plants were caught. |
 | guests 12 | All: an upgrade, 5 floods, 14 kills and pauses; 105 ports, 49 migrations | 88,574; 173, of which 4 unnamed beside trouble | 1 critical incident with no deed: **N7552** |
 | guests 13 | 4 floods, 14 kills and pauses, none a tap's kill; 106 ports, 47 migrations | 88,259; 157, all told | None |
+| vxlan 114, on d40f3e24 | 15, an upgrade among them | 342,789; 1,124, of which 216 unnamed beside a tap's trouble | 1 policy count, 7 s after all nodes restarted. The clean block that it names does count its blocked packet. An earlier copy lies in a tampered block, whose count seems one short. That was not traced further. |
+| guests 12, on d40f3e24 | As above; 105 ports, 49 migrations | 89,142; 179, of which 7 unnamed beside trouble | None. N7552 did not come back, but a seed does not fix the timing. |
 
 A row's first word is `--attach`, or `guests.py`, and its number the seed. Each had 55 to 70 s of traffic. Packets lost to a stopped guest and a migration's copies must be told too, and are not among the deeds: a guests' run has about 2,400.
 
