@@ -53,6 +53,7 @@ The worst kinds come first. Each entry says how its bug shows, and its cause if 
 - [N5202](bugs/N5202-two-seeds-read-unknown.md): Two simulated seeds read a few blocks as of unknown contents, for no cause that the checker knows.
 - [N5303](bugs/N5303-a-missed-frame-doubts-the-whole-side.md): A frame that a new port passes before its program is attached puts all of the chain's blocks of that time in doubt.
 - [N7150](bugs/N7150-rollout-sometimes-under-99.md): about one simulated rollout in 50 covers under 99%.
+- [N7406](bugs/N7406-busy-server-loses-coverage-at-times.md): A busy server whose packets come in trains now loses much of its coverage in about half of all runs.
 - [N7452](bugs/N7452-slewed-clock-puts-chains-behind.md): while a ledger leader's or a gateway's clock is slewed by 5% or more, healthy quiet chains read as behind.
 - [N7550](bugs/N7550-reloaded-tagger-suspects-a-bypass.md): After a reload, a tagger in tcx can take some of its `rx` points for bypassed, so their chains read `tap_blind` for about 4 s.
 - [N7551](bugs/N7551-slow-handover-drops-an-instance.md): A tagger's reload that waits for Linux's lock can outlast a chain's patience with an instance, and tampering in those seconds gets no finding.

@@ -137,3 +137,12 @@ These are three alternating runs of ecedb3d, the first version that did the main
 | Timely coverage, % | 4.9, 4.6, 5.8, of the 224,000 to 271,000 packets/s that its lab could offer | 99.4, **45**, 99.8 |
 
 **Two figures are worse than at 86f753ec, and we have traced neither.** A typical server holds 9 to 11% of its packets, where it held 3 to 4. And one busy run covered 45% on a quiet host. Parking and the keeper came between, and no step was timed by itself.
+
+Three more runs, of 2c4c9f82 in turns with ee3e5331, show that the busy server's miss is [a regression](bugs/N7406-busy-server-loses-coverage-at-times.md). None had a wrong verdict, and the CPUs waited 1.2 s for the host at most.
+
+| Thousands covered a core, and timely coverage in % | ee3e5331 | 2c4c9f82 |
+|---|---|---|
+| Typical, with three witness nodes before and one now | 28, 27, 21; 100 | 43, 38, 39; 99.95 or more |
+| Its packets held, % | 4.3, 3.8, 15 | 10, 4.6, 8.5 |
+| Single packets | 69, 64, 61; 99.9 or more | 101, 75, 101; **97.7**, 99.9, 100 |
+| Busy | 97, 90, 87; 99.7 or more | 124, **26, 83**; 99.6, **36, 89** |

@@ -36,6 +36,7 @@ std::vector<tap::Lapse> QueueWatch::look() {
       lapses.push_back(
           {tap::Lapse::Kind::kCongested, declared.side, from, io::monotonic_now(), frames, chain});
   }
+  finished_ = looked_at_;
   return lapses;
 }
 

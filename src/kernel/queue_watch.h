@@ -19,6 +19,9 @@ class QueueWatch {
   std::vector<tap::Lapse> look();
   bool is_due() const;
 
+  // No log may be complete past this, or a verifier would tell drops before it has heard of their cause.
+  Nanos owed_from() const { return chains_.empty() ? kForever : finished_ + kLookEvery; }
+
  private:
   struct Declared {
     tap::Side side = tap::Side::kIn;
@@ -28,6 +31,7 @@ class QueueWatch {
   std::map<ChainId, Declared> chains_;
   std::map<int, uint32_t> drops_;  // By the interface's index, at the last look.
   Nanos looked_at_ = kLongAgo;
+  Nanos finished_ = kLongAgo;  // When the last look began that no longer waits for Linux.
 };
 
 }  // namespace cw::kernel

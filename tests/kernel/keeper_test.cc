@@ -104,6 +104,22 @@ class KeeperTest : public WatcherTest {
   std::optional<PlayedRtnl> lock;
 };
 
+TEST_F(KeeperTest, N7405_LogsWaitForALookAtTheDeclaredQueues) {
+  settings.mutable_exit()->add_queues(name_of(1));
+  watcher->set_chain(settings);
+  for (int round = 0; round < 3; ++round) {  // The hole opens only if the keeper's step begins between looks.
+    settle();
+    lock.emplace();
+    const Nanos locked = io::monotonic_now();
+    put_port(2 + round);
+    boot(2 + round);
+    drain_slowly_until([&] { return io::monotonic_now() > locked + 500 * kMillisecond; });
+    EXPECT_LE(watcher->audited_through(), locked + QueueWatch::kLookEvery);
+    lock.reset();
+    await_complete_logs();
+  }
+}
+
 TEST_F(KeeperTest, N5304_LogsGoOnWhilePortsComeAndGoAndTheKeyChanges) {
   lock.emplace();
   put_port(2);
