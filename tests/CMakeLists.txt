@@ -118,6 +118,8 @@ foreach(script ${scenarios})
 endforeach()
 
 # See bugs/README.md.
+add_executable(pump bugs/core/pump.cc)
+set_target_properties(pump PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 file(GLOB bug_scripts CONFIGURE_DEPENDS bugs/*/*.py)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${bug_scripts})
 foreach(script ${bug_scripts})
