@@ -13,7 +13,7 @@ namespace cw {
 using Edition = uint32_t;
 
 // This release's, and the one before if it can still write that.
-inline constexpr Edition kEdition = 5;
+inline constexpr Edition kEdition = 6;
 inline constexpr Edition kPreviousEdition = 5;
 
 // No later release works beside one that is older than this. A record that names no edition is of this one.
