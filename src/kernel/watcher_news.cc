@@ -1,0 +1,179 @@
+// How a Watcher follows changes to interfaces, and tells what they have cost.
+
+#include <spdlog/spdlog.h>
+#include <sys/epoll.h>
+
+#include "kernel/watcher.h"
+
+namespace cw::kernel {
+namespace {
+
+using tap::Lapse;
+using tap::Side;
+
+// The kernel tells of a change just after making it.
+constexpr Nanos kNewsLag = 10 * kMillisecond;
+
+// Once the keeper or the audit has taken this long, it is probably waiting for Linux's lock.
+constexpr Nanos kLongWork = 20 * kMillisecond;
+constexpr int kCountingRestOverWork = 8;
+
+// Long enough for a health check to see a single bypass.
+constexpr Nanos kBypassIsTrouble = 30 * kSecond;
+
+}  // namespace
+
+// Returns whether Linux has told of any.
+bool Watcher::hear_changes(const Auditor::News& audit) {
+  const Nanos since = std::min(audit.reordered_since, std::exchange(heard_at_, io::monotonic_now()));
+  std::array<epoll_event, 2> events{};
+  epoll_wait(fd(), events.data(), events.size(), 0);
+  Hooks& hooks = *loaded_->hooks;
+  const auto is_news = [&](const epoll_event& event) {
+    return event.events != 0 && event.data.fd == hooks.fd();
+  };
+  const bool changed = std::ranges::any_of(events, is_news);
+  if (options_.succeeds) {  // It leaves its news for take_over().
+    if (gates() != nullptr) gates()->mend({.anything = changed});
+    loaded_->sampler->mend(changed);
+    return changed;
+  }
+  const bool has_chores = !keeper_.is_busy() && (hooks.awaits_shaper() || bindings_.has_work() ||
+                                                 queues_.is_due() || loaded_->sampler->needs_mending() ||
+                                                 (gates() != nullptr && gates()->needs_mending()));
+  if (changed || hooks.has_news() || has_chores) {
+    Backlog::Step& step = backlog_.open_news(since);
+    hooks.read_news(step.news);
+    step.is_countable &= audit.bypasses.empty();
+  }
+  if (!backlog_.empty() || hooks.has_unannounced()) uses_keeper() ? keeper_.start() : work();
+  return changed;
+}
+
+void Watcher::work() {
+  while (!backlog_.empty() || loaded_->hooks->has_unannounced()) {
+    if (backlog_.empty()) {
+      loaded_->hooks->announce_one();
+      continue;
+    }
+    if (LinkNews* news = backlog_.only_news()) {
+      loaded_->hooks->read_news(*news);
+      news->is_current = true;
+    }
+    const bool is_countable = uses_keeper() && !loaded_->hooks->awaits_shaper() && !queues_.is_due();
+    const Backlog::Step& step = backlog_.begin_step(is_countable ? bindings_.scene() : std::nullopt);
+    step_began_at_ = io::monotonic_now();
+    add_troubles(troubles_ = {});
+    step.settings ? change_ports(step) : follow(step.news, step.since - kNewsLag);
+    backlog_.end_step();
+    step_began_at_ = kForever;
+  }
+}
+
+void Watcher::follow(const LinkNews& news, Nanos since) {
+  if (gates() != nullptr) gates()->mend(news);
+  loaded_->sampler->mend(news.anything || !news.interfaces.empty());
+  std::vector<Hooks::Hook> off = loaded_->hooks->find_off(news);
+  tell_births(rebind(news, since), since);
+  resettle(loaded_->hooks->mend(std::move(off), news), since);
+  std::ranges::copy(queues_.look(), std::back_inserter(untold_));
+}
+
+// While the keeper or the audit waits, counts that need no lock may show that the logs lack nothing.
+void Watcher::count_instead() {
+  const Nanos start = io::monotonic_now();
+  Auditor& auditor = loaded_->hooks->auditor();
+  if (start < next_count_ || std::min(backlog_.since(), auditor.round_began_at()) > start - kLongWork) return;
+  const std::optional<Backlog::Stakes> stakes = backlog_.stakes();
+  const auto passed = stakes ? bytes_of_links(stakes->silent) : std::nullopt;
+  const auto is_silent = [&](int index) {
+    return passed->contains(index) && passed->at(index).received + passed->at(index).sent == 0;
+  };
+  if (passed && std::ranges::all_of(stakes->silent, is_silent) &&
+      std::ranges::all_of(stakes->gone, has_gone)) {
+    counted_through_ = std::max(
+        counted_through_,
+        std::min({heard_at_, queues_.owed_from(), auditor.counted_through(stakes->watched, step_began_at_)}));
+  }
+  next_count_ = io::monotonic_now() + kCountingRestOverWork * (io::monotonic_now() - start);
+  next_count_ = std::max(next_count_, start + kLongWork / 2);
+}
+
+Watcher::Births Watcher::rebind(const LinkNews& news, Nanos since) {
+  std::set<SideId> changed;
+  for (const Bindings::Change& change : bindings_.hear(news)) {
+    for (const Side side : {Side::kIn, Side::kOut}) {
+      const SideId id{change.key.chain, side};
+      if (!sides_.contains(id) || std::ranges::count(sides_.at(id).wanted, change.key, &Wanted::key) == 0)
+        continue;
+      changed.insert(id);
+      if (change.may_have_missed)
+        note_unwatched(id, since,
+                       fail(Code::kIo, "interface {} may have passed frames unseen", change.key.name));
+      note_departure(id, change.former, news, since);
+    }
+  }
+  Births births;
+  for (const SideId& id : changed) lay_side(id, since, births);
+  bindings_.add_marks();
+  return births;
+}
+
+// Linux closes an interface before it takes its programs off, so one that has gone has passed nothing unseen,
+// unless its filters changed first, or its audit was left open. One that lives on may pass anything.
+void Watcher::note_departure(SideId id, int interface, const LinkNews& news, Nanos since) {
+  for (const Spot& spot : sides_.at(id).spots) {
+    if (spot.hook.interface != interface) continue;
+    const std::optional<Nanos> unsettled = loaded_->hooks->unsettled_since(spot.hook);
+    if (unsettled || news.anything || news.refiltered.contains(interface) || !has_gone(interface)) {
+      note_unwatched(id, std::min(since, unsettled.value_or(kForever)),
+                     fail(Code::kIo, "an interface may have passed frames unseen before it went"));
+    }
+  }
+}
+
+void Watcher::resettle(const std::vector<Hooks::Hook>& off, Nanos since) {
+  for (const Hooks::Hook& hook : off) {
+    for (const Spot& spot : spots_on(hook)) {
+      settle(spot, since);
+      for (const SideId& id : claims_.at(spot).sides)
+        note_unwatched(id, since, fail(Code::kIo, "its program was off {} for a moment", describe(spot)));
+    }
+  }
+}
+
+void Watcher::hear_audit(const Auditor::News& news, Sink& sink) {
+  const Nanos now = io::monotonic_now();
+  audited_through_ = news.through;
+  std::erase_if(bypassed_, [now](const auto& each) { return each.second.first < now; });
+  for (const Auditor::Bypass& bypass : news.bypasses) {
+    for (const auto& [id, spot] : holders_at(bypass.interface, bypass.direction)) {
+      const Error why =
+          fail(Code::kIo, "frames get past its program at {}, as by tcx, XDP or an earlier filter",
+               describe({spot.hook}));
+      const WatchedSide& side = sides_.at(id);
+      if (bypass.is_trouble && bypassed_.insert_or_assign(id, std::pair(now + kBypassIsTrouble, why)).second)
+        spdlog::warn("chain {} is not watched: {}", side.name, why.message);
+      if (bypass.packets && !side.removed) {
+        sink.add_lapse({Lapse::Kind::kDoubt, id.second, bypass.since, now,
+                        *bypass.packets * side.one_missed.packets, id.first});
+      } else {
+        Nanos& since = unwatched_.try_emplace(id, bypass.since).first->second;
+        since = std::min(since, bypass.since);
+      }
+    }
+  }
+}
+
+void Watcher::tell_unwatched(Sink& sink) {
+  for (const Lapse& lapse : std::exchange(untold_, {})) sink.add_lapse(lapse);
+  for (auto each = unwatched_.begin(); each != unwatched_.end();) {
+    const auto [chain, side] = each->first;
+    const Nanos now = io::monotonic_now();
+    const Lapse::Kind kind = sides_.at(each->first).removed ? Lapse::Kind::kRemoved : Lapse::Kind::kUnwatched;
+    sink.add_lapse({kind, side, std::exchange(each->second, now), now, 0, chain});
+    each = backlog_.empty() && check(each->first) ? unwatched_.erase(each) : std::next(each);
+  }
+}
+
+}  // namespace cw::kernel
