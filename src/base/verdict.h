@@ -97,6 +97,11 @@ struct Verdict {
   Nanos first_time = 0;  // The tagger's wall clock, in whole microseconds since 1970.
   Nanos last_time = 0;
   Waits waits;  // Users are shown those times less these.
+
+  // Neither is shown. The ledger keeps one clock for a chain, and each tagger's outages apart.
+  int64_t skew_ms = 0;  // How far the clock of those times is ahead of the chain's.
+  uint8_t tagger = 0;   // The instance number of the tagger that `where` names, or else of the log's.
+
   uint32_t settings_version = 0;
   uint32_t policy_drops = 0;
   uint32_t policy_sends = 0;
@@ -111,6 +116,9 @@ struct Verdict {
   Outcome outcome = Outcome::kUnverifiable;
   Reason reason = Reason::kNone;
   bool intact = false;  // Unverifiable only: the evidence showed no difference.
+
+  // Unverifiable only: its reason excuses a missing or extra packet that the tap's own gap does not explain.
+  bool suspect = false;
 
   // Unverifiable only: this record also stands for every later block of its flow. On the pool it
   // stands for every block of the log, in any flow, that has no verdict of its own.

@@ -29,6 +29,16 @@ struct SavedChain {
   std::vector<uint64_t> timed_by;  // The machines whose clocks it has gone by since, as Runtime names them.
 };
 
+// The packets that one tagger let in while its chain was only counted. Blocks may yet have some of them.
+struct EnteredCount {
+  uint8_t tagger = 0;    // Its instance number.
+  Nanos first_time = 0;  // On the chain's clock.
+  Nanos last_time = 0;
+  uint64_t packets = 0;
+
+  bool operator==(const EnteredCount&) const = default;
+};
+
 struct VerdictBatch {
   ChainId chain = 0;
   uint64_t epoch = 0;
@@ -36,6 +46,7 @@ struct VerdictBatch {
   std::vector<Verdict> verdicts;  // May be empty.
   std::string mark;
   std::string checkpoint;
+  std::vector<EnteredCount> counts;  // At most one for each tagger.
 };
 
 // The ledger as a verifier sees it. It gathers the calls for one group into few messages, finds the
