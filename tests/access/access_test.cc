@@ -86,6 +86,7 @@ TEST_F(Access, OnlyItsOwnServerSyncsThroughANode) {
     pb::SyncRequest request;
     request.set_format(control::kFormat);
     request.set_at_once(true);
+    request.set_edition(kEdition);
     request.set_junior(true);
     *request.mutable_node() = at(as).spec();
     const auto answer = caller.call(at(through), control::kJuniorSync, request.SerializeAsString());

@@ -44,6 +44,7 @@ class Caller {
   Result<pb::SyncUpdate> sync(const NodeSettings& ledger, const pb::NodeSpec& as) {
     pb::SyncRequest request;
     request.set_format(control::kFormat);
+    request.set_edition(kEdition);
     request.set_at_once(true);
     *request.mutable_node() = as;
     const auto answer = call(ledger, control::kSync, request.SerializeAsString());

@@ -60,7 +60,7 @@ TEST_F(RollingUpgrade, FinishChangesNothingWhileNoNodeIsAhead) {
 TEST_F(RollingUpgrade, NoNodeWritesTheNextEditionUntilItIsFinished) {
   upgrade_all_but();
   ASSERT_TRUE(fleet_.apply(chain_spec(2, 0)));
-  EXPECT_EQ(fleet_.state()->chain(3)->chain().edition(), 0);
+  EXPECT_EQ(fleet_.state()->chain(3)->chain().edition(), kEdition);
   const pb::ClusterStatus status = *fleet_.status();
   EXPECT_EQ(status.edition(), kEdition);
   for (const pb::NodeStatus& node : status.nodes()) {
@@ -72,7 +72,8 @@ TEST_F(RollingUpgrade, NoNodeWritesTheNextEditionUntilItIsFinished) {
 TEST_F(RollingUpgrade, FinishNamesTheNodeThatIsBehindEvenIfItIsDown) {
   upgrade_all_but("exit-1");
   fleet_.process("exit-1").kill();
-  EXPECT_THAT(refusal_to_finish(), HasSubstr("1 node(s) cannot speak edition 1005: exit-1;"));
+  EXPECT_THAT(refusal_to_finish(),
+              HasSubstr(fmt::format("1 node(s) cannot speak edition {}: exit-1;", kNext)));
   EXPECT_EQ(fleet_.status_of("exit-1").edition(), kEdition);
 }
 
@@ -161,7 +162,8 @@ TEST_F(RollingUpgrade, ACommandWithAFieldOfAnotherEditionNeverReachesTheLog) {
       *(*unknown.mutable_apply()->add_chains() = chain_spec(2, 0)).mutable_functions(0);
   pb::FunctionSpec::GetReflection()->MutableUnknownFields(&function)->AddVarint(999, 1);
   const uint64_t answers = fleet_.state()->answers();
-  EXPECT_THAT(fleet_.submit(later).error().message, HasSubstr("rehearsal is not part of edition 5"));
+  EXPECT_THAT(fleet_.submit(later).error().message,
+              HasSubstr(fmt::format("rehearsal is not part of edition {}", kEdition)));
   EXPECT_THAT(fleet_.submit(unknown).error().message, HasSubstr("field 999 of cw.pb.FunctionSpec"));
   EXPECT_EQ(fleet_.state()->answers(), answers);
   ASSERT_TRUE(finish());
@@ -179,6 +181,7 @@ TEST(UpdateOfAnotherEdition, IsRefusedWhole) {
   EXPECT_EQ(refusal(update, {}), "none");
   EXPECT_THAT(refusal(update, {6, 7}),
               AllOf(HasSubstr("cluster is of edition 5"), HasSubstr("first finish")));
+  update.set_edition(kEdition);
   chain.set_edition(kNext);
   EXPECT_THAT(refusal(update, {}), HasSubstr("cannot be rolled back"));
   EXPECT_EQ(refusal(update, kNextRelease), "none");

@@ -157,7 +157,7 @@ TEST_F(Upgrade, N915_NamesNoChainIfPathsWereAlwaysFixed) {
     state.put(settings);
   });
   fleet_.world().run_for(30 * kSecond);
-  EXPECT_EQ(fleet_.state()->settings().edition(), kEdition);
+  EXPECT_EQ(fleet_.state()->settings().edition(), kFirstRollingEdition);
   EXPECT_THAT(fleet_.status()->problems(), testing::IsEmpty());
 }
 
@@ -237,10 +237,10 @@ TEST(Restatement, OfAnEarlierEditionLeadsOnlyToThat) {
   state.put(settings);
   pb::ControlCommand command;
   control::stamp(command, 0, [] { return 1; });
-  command.set_edition(kEdition - 1);
+  command.set_edition(kFirstRollingEdition - 1);
   pb::ControlResult unused;
   control::migrate({state, command, unused});
-  EXPECT_EQ(state.settings().edition(), kEdition - 1);
+  EXPECT_EQ(state.settings().edition(), kFirstRollingEdition - 1);
   EXPECT_TRUE(control::awaits_upgrade(state));
 }
 

@@ -259,7 +259,9 @@ TEST_F(NetRuntimeTest, H626_H627_H615_H616_H1117_ANodeOfAnotherReleaseGetsNoConn
     return !stream.handshake(asio::ssl::stream_base::client, error);
   };
   EXPECT_TRUE(connects(kEdition));
-  for (const uint32_t other : {2U, kEdition - 1, kEdition + 1}) EXPECT_FALSE(connects(other)) << other;
+  EXPECT_TRUE(connects(kPreviousEdition));
+  for (const uint32_t other : {2U, kPreviousEdition - 1, kEdition + 1})
+    EXPECT_FALSE(connects(other)) << other;
 }
 
 TEST_F(NetRuntimeTest, TheNextReleaseTalksToThisOneUntilTheUpgradeIsFinished) {

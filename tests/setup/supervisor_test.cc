@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "base/rehearsal.h"
 #include "net/http_client.h"
 #include "os/files.h"
 #include "os/free_ports.h"
@@ -156,7 +157,8 @@ TEST_F(SupervisorTest, AProgramThatLacksTheClustersEditionIsRefusedWithTheCause)
 
   install(kProgram);
   const pid_t tagger = cluster_->pid("tagger-1");
-  const auto cause = testing::AllOf(HasSubstr("is of edition 1005"), HasSubstr("cannot be rolled back"));
+  const auto cause = testing::AllOf(HasSubstr(fmt::format("is of edition {}", rehearsal::kNext)),
+                                    HasSubstr("cannot be rolled back"));
   EXPECT_THAT(cluster_->reload().error().message, cause);
   EXPECT_EQ(cluster_->pid("tagger-1"), tagger);
   cluster_->signal("tagger-1", SIGKILL);
