@@ -39,8 +39,7 @@ Result<pb::InviteRequest::Node> parse_invited(std::string_view text) {
 struct InviteFlags {
   std::string server;
   pb::InviteRequest request;
-  std::vector<std::string> nodes{"tagger", "witness", "exit", "verifier"};
-  uint32_t capacity_pps = 0;
+  std::vector<std::string> nodes;
 };
 
 Result<int> invite_server(OperatorClient& client, const InviteFlags& flags) {
@@ -48,14 +47,16 @@ Result<int> invite_server(OperatorClient& client, const InviteFlags& flags) {
   for (const std::string& text : flags.nodes) {
     auto node = parse_invited(text);
     if (!node) return node.error();
-    if (node->role() == "verifier") node->set_capacity_pps(flags.capacity_pps);
     *request.add_nodes() = std::move(*node);
   }
   const auto answer = client.ask<pb::InviteAnswer>(
       "POST", fmt::format("servers/{}/invite", http::escape(flags.server)), &request);
   if (!answer) return answer.error();
   client.print(*answer, answer->token() + "\n");
-  fmt::print(stderr, "It is good for one `chainwitness join`, until {}.\n", answer->expires());
+  std::vector<std::string> names;
+  for (const pb::InviteRequest::Node& node : answer->nodes()) names.push_back(node.name());
+  fmt::print(stderr, "It is good for one `chainwitness join`, until {}. Its nodes are {}.\n",
+             answer->expires(), fmt::join(names, ", "));
   return 0;
 }
 
@@ -122,15 +123,20 @@ void add_invite(CLI::App& server) {
   const auto flags = std::make_shared<InviteFlags>();
   CLI::App& command = *server.add_subcommand("invite", "Print a token with which one server can join, once");
   command.add_option("SERVER", flags->server, "Its name")->required()->check(utf8());
-  command.add_option("--host", *flags->request.mutable_host(), "How other nodes reach it (its name)")
+  command
+      .add_option("--host", *flags->request.mutable_host(),
+                  "How other nodes reach it (as before, or its name)")
       ->check(utf8());
-  command.add_option("--nodes", flags->nodes, "What it may run (tagger,witness,exit,verifier)")
+  command
+      .add_option("--nodes", flags->nodes,
+                  "What it may run, beside what it has (for a new one, tagger,witness,exit,verifier)")
       ->type_name("[NAME=]ROLE[:PORT],...")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->check(utf8());
-  command.add_option("--capacity-pps", flags->capacity_pps,
-                     "The packets a second that a verifier may be given");
+  command.add_option_function<uint32_t>(
+      "--capacity-pps", [flags](uint32_t pps) { flags->request.set_capacity_pps(pps); },
+      "The packets a second that a verifier may be given");
   command.add_option("--expires", *flags->request.mutable_expires(), "How long the token lasts (15m)")
       ->check(utf8());
   on_operator_run(command, [flags](OperatorClient& client) { return invite_server(client, *flags); });

@@ -103,7 +103,8 @@ void Agent::on_update(pb::SyncUpdate update, Nanos asked_at) {
   if (!update.more() && synced_at_ == kLongAgo) confirm_ports(update);
   if (!update.more()) synced_at_ = asked_at;
   const bool trust_changed = learn_trust(update);
-  directory_.renew_trust(syncs_with_leader(self_.role()) ? asked_at : asked_at - kLongestLag - 2 * kSecond);
+  if (!update.more_expulsions())
+    directory_.renew_trust(syncs_with_leader(self_.role()) ? asked_at : asked_at - kLongestLag - 2 * kSecond);
   const uint64_t before = directory_.whole_revision();
   learn(update);
   // Only a tap's cache holds chains, so only their news is worth a write.

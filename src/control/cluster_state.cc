@@ -58,7 +58,7 @@ Status ClusterState::load(const raft::View& saved) {
   if (!scanned) return scanned;
   if (!readable) return saved.condemn("the cluster's saved state is damaged");
   trust_.set_time(settings_.certificate_time());
-  tenants_revision_ = revision_;
+  for (const auto& [name, tenant] : tenants_) tenants_by_revision_[tenant.revision()] = &tenant;
   for (const auto& [name, node] : nodes_) index(node);
   for (const pb::ChainRecord& record : chains_) {
     index(record);
@@ -209,6 +209,13 @@ ClusterState::Rivals ClusterState::rivals_for(const std::string& server, Place p
   return rivals;
 }
 
+bool ClusterState::may_have_had_chain(const std::string& tenant, const std::string& name) const {
+  const pb::TenantRecord* owner = this->tenant(tenant);
+  if (incarnation() != 0 || (owner != nullptr && (owner->has_last_freed() || owner->freed_a_trial())))
+    return true;
+  return names_used_.lower_bound({tenant, name, 0}) != names_used_.upper_bound({tenant, name, UINT32_MAX});
+}
+
 const pb::ControlResult* ClusterState::answer_to(uint64_t command) const {
   const auto* found = find_in(answers_by_command_, command);
   return found == nullptr ? nullptr : *found;
@@ -233,6 +240,17 @@ std::vector<const std::string*> ClusterState::verifiers_on(HostId host) const {
        at != verifiers_by_host_.end() && at->first == host; ++at)
     names.push_back(&at->second);
   return names;
+}
+
+std::vector<const pb::NodeSpec*> ClusterState::taps_and_verifiers_of(const std::string& server) const {
+  std::vector<const pb::NodeSpec*> specs;
+  const HostId* host = find_in(host_ids_, server);
+  if (host == nullptr) return specs;
+  for (const auto* index : {&taps_by_host_, &verifiers_by_host_}) {
+    for (auto at = index->lower_bound({*host, ""}); at != index->end() && at->first == *host; ++at)
+      specs.push_back(&node(at->second)->spec());
+  }
+  return specs;
 }
 
 std::set<ClusterState::HostId> ClusterState::ledger_hosts() const {
@@ -265,10 +283,11 @@ void ClusterState::put(pb::NodeRecord node) {
 
 void ClusterState::put(pb::TenantRecord tenant) {
   const std::string name = tenant.name();
-  tenants_revision_ = ++revision_;
-  tenant.set_revision(revision_);
+  tenant.set_revision(++revision_);
   unsaved_.put(key_of(kTenant, name), tenant.SerializeAsString());
-  tenants_[name] = std::move(tenant);
+  pb::TenantRecord& held = tenants_[name];
+  tenants_by_revision_.erase(held.revision());
+  tenants_by_revision_[revision_] = &(held = std::move(tenant));
 }
 
 void ClusterState::put(pb::Group group) {
@@ -520,6 +539,7 @@ void ClusterState::index(const pb::ChainRecord& record) {
 
 void ClusterState::index_settings(const pb::ChainRecord& record) {
   const pb::Chain& chain = record.chain();
+  if (!record.freed()) names_used_.emplace(chain.tenant(), chain.name(), chain.id());
   if (record.retired()) return;
   if (!chain.evicted()) {
     by_name_[{chain.tenant(), chain.name()}] = chain.id();
@@ -547,6 +567,7 @@ void ClusterState::unindex(const pb::ChainRecord& record) {
 
 void ClusterState::unindex_settings(const pb::ChainRecord& record) {
   const pb::Chain& chain = record.chain();
+  names_used_.erase({chain.tenant(), chain.name(), chain.id()});
   if (record.retired()) return;
   if (!chain.evicted()) {
     by_name_.erase({chain.tenant(), chain.name()});

@@ -63,7 +63,9 @@ class ClusterState {
   const std::set<std::string>& ledgers() const { return ledgers_; }
   const std::set<std::string>& draining() const { return draining_; }
   const std::map<std::string, pb::TenantRecord>& tenants() const { return tenants_; }
-  uint64_t tenants_revision() const { return tenants_revision_; }  // None has changed since.
+  const std::map<uint64_t, const pb::TenantRecord*>& tenants_by_revision() const {
+    return tenants_by_revision_;
+  }
   const std::map<uint32_t, pb::Group>& groups() const { return groups_; }
   const std::map<std::string, pb::Invitation>& invitations() const { return invitations_; }  // By server.
 
@@ -90,6 +92,8 @@ class ClusterState {
   const std::set<FormerVni>& former_vnis() const { return former_vnis_; }
   const std::set<ChainId>& releasing() const { return releasing_; }  // Those that hold what they gave up.
   size_t chain_count(const std::string& tenant) const;
+  // Whether a chain has had that name, or one might have that is freed or that a restore has lost.
+  bool may_have_had_chain(const std::string& tenant, const std::string& name) const;
 
   // Each gives null if there is none. By name and by VNI, retired chains are not found.
   const pb::NodeRecord* node(const std::string& name) const;
@@ -123,6 +127,7 @@ class ClusterState {
   const Work& work(const std::string& node) const;
   bool is_edge(HostId host) const;  // It has taps, or a verifier that has outlasted them.
   std::vector<const std::string*> verifiers_on(HostId host) const;
+  std::vector<const pb::NodeSpec*> taps_and_verifiers_of(const std::string& server) const;
   const std::set<HostId>& hosts_off_the_edge() const { return hosts_off_the_edge_; }
   std::set<HostId> ledger_hosts() const;  // Of the ledger nodes that it admits.
   // Whether a verifier there may be given any chain: its server is no edge, or has every key anyway.
@@ -179,7 +184,6 @@ class ClusterState {
   void touch(const pb::ChainRecord& record, bool taps_too);
 
   uint64_t revision_ = 0;
-  uint64_t tenants_revision_ = 0;
   uint64_t nodes_revision_ = 0;
   uint64_t ports_since_ = 0;  // The latest run of revisions that changed only ports.
   uint64_t ports_through_ = 0;
@@ -199,7 +203,9 @@ class ClusterState {
   std::unordered_map<uint64_t, const pb::ControlResult*> answers_by_command_;
   WatchIndex watchers_;
   std::map<uint64_t, ChainId> by_revision_;
+  std::map<uint64_t, const pb::TenantRecord*> tenants_by_revision_;
   std::map<std::pair<std::string, std::string>, ChainId> by_name_;
+  std::set<std::tuple<std::string, std::string, ChainId>> names_used_;  // Also by retired chains.
   std::map<uint32_t, ChainId> by_vni_;
   std::set<std::pair<uint32_t, ChainId>> by_former_vni_;
   std::set<std::pair<Place, ChainId>> by_place_;

@@ -200,7 +200,8 @@ void release(ClusterState& state, const Command::Released& released) {
 }
 
 // Its id stays, so that none is used twice. Whose its VNIs were is kept apart from the record.
-void free_chain(ClusterState& state, ChainId id) {
+void free_chain(Edit edit, ChainId id) {
+  ClusterState& state = edit.state;
   const pb::ChainRecord* old = state.chain(id);
   if (!can_be_freed(old)) return;
   const pb::TenantRecord* owner = state.tenant(old->chain().tenant());
@@ -209,6 +210,11 @@ void free_chain(ClusterState& state, ChainId id) {
     pb::TenantRecord tenant = *owner;
     tenant.mutable_last_freed()->set_revision(old->history().rbegin()->revision());
     tenant.mutable_last_freed()->set_time(old->history().rbegin()->time());
+    state.put(std::move(tenant));
+  } else if (owner != nullptr && old->chain().staged() && !owner->freed_a_trial() &&
+             edit.is_under(kEditionOfUniqueVersions)) {
+    pb::TenantRecord tenant = *owner;
+    tenant.set_freed_a_trial(true);
     state.put(std::move(tenant));
   }
   if (old->has_last_archived()) state.erase_changes(id, old->last_archived().revision());
@@ -236,7 +242,7 @@ Status decide(Edit edit, const Command::Decisions& decisions) {
   for (const Command::Move& move : decisions.moves()) move_chain(edit, move);
   for (const ChainId id : decisions.retired()) retire_chain(edit, id);
   for (const Command::Released& released : decisions.released()) release(state, released);
-  for (const ChainId id : decisions.freed()) free_chain(state, id);
+  for (const ChainId id : decisions.freed()) free_chain(edit, id);
   for (const pb::Group& group : decisions.groups()) change_group(state, group);
   for (const Command::Move& chain : decisions.gone_back()) restart_list(edit, chain);
   for (const std::string& server : decisions.cut_off()) rotate_owed_keys(edit, server);

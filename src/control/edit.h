@@ -12,8 +12,10 @@ inline constexpr uint32_t kEditionOfFixedPaths = 3;   // It brought chain_rules.
 inline constexpr uint32_t kEditionOfHeldTunnels = 4;  // It also refuses expelled and drained taps.
 inline constexpr uint32_t kEditionOfSealedVnis = 4;
 inline constexpr uint32_t kEditionOfArchivedChanges = 5;
-inline constexpr uint32_t kEditionOfQualifiedIds = 5;  // A new chain notes its incarnation.
-inline constexpr uint32_t kEditionOfExceptions = 5;    // A chain's "not" selectors may stand beside nat.
+inline constexpr uint32_t kEditionOfQualifiedIds = 5;    // A new chain notes its incarnation.
+inline constexpr uint32_t kEditionOfExceptions = 5;      // A chain's "not" selectors may stand beside nat.
+inline constexpr uint32_t kEditionOfUniqueVersions = 6;  // A chain notes whether its name has been used.
+inline constexpr uint32_t kEditionOfCheckedInvitations = 6;
 inline constexpr uint32_t kEditionOfSeamlessChanges =
     4;  // Taggers keep their numbers, and new names take a key.
 

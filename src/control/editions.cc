@@ -16,9 +16,35 @@ constexpr size_t kMostLaggardsNamed = 10;
 // Twice a second. For 36 s their taps digest each packet twice.
 constexpr int kMostOutdatedAtOnce = 500;
 
-// Every field that came after kFirstRollingEdition, and the edition that brought it.
+// Every field or enum's value that came after kFirstRollingEdition, and the edition that brought it. A name
+// that ends in a dot stands for all of a new message.
 constexpr auto kLaterFields = std::to_array<std::pair<std::string_view, Edition>>({
+    {"cw.pb.Acknowledge.changes_none", 6},
+    {"cw.pb.ChainHead.outages", 6},
+    {"cw.pb.ChainHead.unknown_times", 6},
+    {"cw.pb.ChainRecord.may_reuse_name", 6},
     {"cw.pb.ControlCommand.rehearsal", rehearsal::kNext},
+    {"cw.pb.Coverage.elapsed_ms", 6},
+    {"cw.pb.Coverage.missed", 6},
+    {"cw.pb.Coverage.only_counted", 6},
+    {"cw.pb.Coverage.outage_ms", 6},
+    {"cw.pb.Coverage.spanned_ms", 6},
+    {"cw.pb.Coverage.timed_packets", 6},
+    {"cw.pb.Coverage.unknown_ms", 6},
+    {"cw.pb.HourList.between", 6},
+    {"cw.pb.Incident.Acknowledgement.length", 6},
+    {"cw.pb.Incident.suspect", 6},
+    {"cw.pb.Incident.unknown_for", 6},
+    {"cw.pb.InviteRequest.capacity_pps", 6},
+    {"cw.pb.LedgerCommand.Append.counts", 6},
+    {"cw.pb.LedgerCommand.Count.", 6},
+    {"cw.pb.Outage.", 6},
+    {"cw.pb.Outages.", 6},
+    {"cw.pb.StatusRequest.server", 6},
+    {"cw.pb.SyncUpdate.more_expulsions", 6},
+    {"cw.pb.TenantRecord.freed_a_trial", 6},
+    {"cw.pb.TrustNews.can_lead", 6},
+    {"cw.pb.UnknownTime.", 6},
 });
 
 // A removed chain ends under the settings that it has.
@@ -91,9 +117,10 @@ void bring_up_to_date(Edit edit, ChainId id) {
   give_new_key(edit, std::move(record), "key rotated, for the cluster's upgrade");
 }
 
-bool is_in_edition(const FieldDescriptor& field, Edition edition) {
+bool is_in_edition(std::string_view full_name, Edition edition) {
   return std::ranges::none_of(kLaterFields, [&](const auto& later) {
-    return later.second > edition && later.first == field.full_name();
+    const auto& [name, since] = later;
+    return since > edition && (name.ends_with('.') ? full_name.starts_with(name) : full_name == name);
   });
 }
 
@@ -109,7 +136,7 @@ Status check_fields(const google::protobuf::Message& message, Edition edition) {
   std::vector<const FieldDescriptor*> fields;
   reflection.ListFields(message, &fields);
   for (const FieldDescriptor* field : fields) {
-    if (!is_in_edition(*field, edition)) return not_of_edition(field->full_name(), edition);
+    if (!is_in_edition(field->full_name(), edition)) return not_of_edition(field->full_name(), edition);
     if (field->type() != FieldDescriptor::TYPE_MESSAGE) continue;
     for (int i = 0; i < (field->is_repeated() ? reflection.FieldSize(message, field) : 1); ++i) {
       const Status known =

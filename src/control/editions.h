@@ -30,8 +30,8 @@ size_t count_outdated(const ClusterState& state);
 void plan_outdated(const ClusterState& state, Nanos wall, pb::ControlCommand::Decisions& decisions);
 void bring_up_to_date(Edit edit, ChainId id);
 
-// Whether that field is part of the edition.
-bool is_in_edition(const google::protobuf::FieldDescriptor& field, Edition edition);
+// Whether that field or enum's value is part of the edition.
+bool is_in_edition(std::string_view full_name, Edition edition);
 
 // Protobuf skips what it does not know. This fails if the message has any field that is not of the edition.
 Status check_fields(const google::protobuf::Message& message, Edition edition);

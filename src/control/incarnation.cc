@@ -5,6 +5,7 @@
 #include "control/audit.h"
 #include "control/commands.h"
 #include "control/edit.h"
+#include "control/joining.h"
 #include "control/limits.h"
 #include "control/protocol.h"
 #include "control/rollback.h"
@@ -23,31 +24,37 @@ constexpr uint64_t kLeapWithoutAClock = uint64_t{1} << 32;
 // The list_end of a chain that was closing, whose last verdicts no verifier will now save.
 constexpr uint64_t kEndUnknown = UINT64_MAX;
 
-// The settings say who belongs. A tap that they lack stays while a chain names it, and shows as down.
+// The settings say who belongs, but for nodes that have joined with a token, and taps that a chain names.
+// Those stay, and show as down until they are back. A server that was an edge stays one.
 Status replace_nodes(ClusterState& state, const pb::ApplySpecs& specs) {
   std::set<std::string> edges;
   for (const auto& [name, node] : state.nodes()) {
     if (state.is_edge(state.work(name).host)) edges.insert(node.spec().host());
   }
+  const auto bare_record = [&](const pb::NodeSpec& spec) {
+    pb::NodeRecord bare;
+    *bare.mutable_spec() = spec;
+    bare.set_had_taps_beside(spec.role() == pb::NodeSpec::VERIFIER && edges.contains(spec.host()));
+    return bare;
+  };
   for (const auto& [name, node] : std::map(state.nodes())) {
     const bool named = is_tap(node.spec().role()) && !state.work(name).chains.empty();
-    if (!named) state.erase_node(name);
-    if (!named) continue;
-    pb::NodeRecord bare;
-    *bare.mutable_spec() = node.spec();
+    if (!named && !is_invited(state, node.spec())) {
+      state.erase_node(name);
+      continue;
+    }
+    pb::NodeRecord bare = bare_record(node.spec());
     if (node.has_bindings()) *bare.mutable_bindings() = node.bindings();
     state.put(std::move(bare));
   }
   for (const pb::NodeSpec& spec : specs.nodes()) {
     const pb::NodeRecord* tap = state.node(spec.name());
     if (tap != nullptr && tap->spec().role() != spec.role()) {
-      return fail(Code::kConflict, "the backup's chains have '{}' as a {}, and the settings make it a {}",
-                  spec.name(), role_name(tap->spec().role()), role_name(spec.role()));
+      return fail(Code::kConflict, "the backup has '{}' as a {}, and the settings make it a {}", spec.name(),
+                  role_name(tap->spec().role()), role_name(spec.role()));
     }
-    pb::NodeRecord node;
-    *node.mutable_spec() = spec;
+    pb::NodeRecord node = bare_record(spec);
     if (tap != nullptr && tap->has_bindings()) *node.mutable_bindings() = tap->bindings();
-    if (spec.role() == pb::NodeSpec::VERIFIER && edges.contains(spec.host())) node.set_had_taps_beside(true);
     state.put(std::move(node));
   }
   return {};

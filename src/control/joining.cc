@@ -89,6 +89,24 @@ Status check_place(const ClusterState& state, const pb::Identity& holder) {
   return {};
 }
 
+// An inline tap that came back at another address would be refused, and its chains would stop.
+Status check_inline_taps_stay(const ClusterState& state, const pb::Identity& holder) {
+  for (const pb::Identity::Node& node : holder.nodes()) {
+    const pb::NodeRecord* known = state.node(node.name());
+    if (known == nullptr) continue;
+    const auto calls = parse_host_port(known->spec().rpc_address());
+    auto packets = parse_host_port(known->spec().packet_address());
+    if (!calls || !packets) continue;
+    // Each part follows the node's own, unless the machine's settings say otherwise.
+    if (packets->host == calls->host) packets->host = holder.host();
+    if (packets->port == calls->port) packets->port = node.port();
+    pb::NodeSpec moved = known->spec();
+    moved.set_packet_address(format_host_port(*packets));
+    if (Status admitted = admit_addresses(state, moved); !admitted) return admitted;
+  }
+  return {};
+}
+
 // Later than every enrolment that the cluster knows for the server and its nodes.
 uint64_t next_enrolment(Edit edit, const pb::Identity& holder) {
   const ClusterState& state = edit.state;
@@ -123,6 +141,35 @@ Status check_unused_token(const ClusterState& state, const pb::Invitation& invit
 
 }  // namespace
 
+std::vector<pb::NodeSpec> nodes_of_server(const ClusterState& state, const std::string& server) {
+  std::vector<pb::NodeSpec> specs;
+  for (const pb::NodeSpec* spec : state.taps_and_verifiers_of(server)) {
+    if (state.trust().admits(*spec)) specs.push_back(*spec);
+  }
+  const auto last = state.invitations().find(server);
+  if (last == state.invitations().end() || last->second.used_by().empty()) return specs;
+  const pb::Identity& holder = last->second.holder();
+  for (const pb::Identity::Node& node : holder.nodes()) {
+    pb::NodeSpec spec;
+    spec.set_name(node.name());
+    spec.set_role(node.role());
+    spec.set_host(server);
+    spec.set_rpc_address(format_host_port({holder.host(), static_cast<uint16_t>(node.port())}));
+    spec.set_capacity_pps(node.capacity_pps());
+    // One that was removed does not return, also if its name has since been admitted.
+    const bool was_removed = state.trust().expulsions().contains({false, node.name()});
+    if (state.node(node.name()) == nullptr && !was_removed && state.trust().admits(spec, holder.enrolment()))
+      specs.push_back(std::move(spec));
+  }
+  return specs;
+}
+
+bool is_invited(const ClusterState& state, const pb::NodeSpec& node) {
+  const auto last = state.invitations().find(node.host());
+  return last != state.invitations().end() && lists_node(last->second.holder(), node.name()) &&
+         state.trust().admits(node);
+}
+
 Status invite(Edit edit, const pb::Invitation& asked) {
   if (Status named = check_name("server", asked.holder().server(), kMaxAddressBytes); !named) return named;
   if (Status sound = check_invited_nodes(asked.holder()); !sound) return sound;
@@ -142,6 +189,9 @@ Status invite(Edit edit, const pb::Invitation& asked) {
   holder.set_incarnation(edit.state.incarnation());
   if (Status placed = check_place(edit.state, holder); !placed) return placed;
   if (Status free = check_names_are_unpromised(edit, asked); !free) return free;
+  if (edit.is_under(kEditionOfCheckedInvitations)) {
+    if (Status stay = check_inline_taps_stay(edit.state, holder); !stay) return stay;
+  }
   invitation.set_token_key(asked.token_key());
   invitation.set_authority(asked.authority());
   invitation.set_made_at(edit.command.time());

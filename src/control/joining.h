@@ -14,6 +14,13 @@ inline constexpr Nanos kUsualInvitationLife = 15 * 60 * kSecond;
 inline constexpr Nanos kLongestInvitationLife = 24 * 3600 * kSecond;
 inline constexpr int kMostInvitedNodes = 32;
 
+// The taps and verifiers that a server has: those that have registered, and those that it has joined for and
+// has yet to start. A later invitation must keep them, since `join` makes its nodes the machine's only ones.
+std::vector<pb::NodeSpec> nodes_of_server(const ClusterState& state, const std::string& server);
+
+// Whether its server's invitation has that node, and the server is not expelled.
+bool is_invited(const ClusterState& state, const pb::NodeSpec& node);
+
 // It takes the server, host and nodes of the holder, the token's key, the authority and the expiry.
 Status invite(Edit edit, const pb::Invitation& asked);
 

@@ -10,7 +10,6 @@
 #include "control/pushing.h"
 #include "control/replica_keeper.h"
 #include "control/status.h"
-#include "control/trust_relay.h"
 #include "control/unheard.h"
 #include "raft/beat.h"
 
@@ -45,7 +44,6 @@ LedgerRole::LedgerRole(Runtime& runtime, raft::Store& store, Options options)
   serve_unheard(host_, roster_);
   serve_audit(host_);
   serve_changes(host_);
-  serve_trust(runtime, agent_.directory());
   serve_push_offers(runtime, host_);
   serve_commands();
   agent_.start(options.cache, options.identity.incarnation());
@@ -165,7 +163,7 @@ void LedgerRole::tick() {
   raft::after_beats(runtime_, kBeatsPerTick, [this] { tick(); });
   restater_.tick();
   certificate_clock_.tick();
-  ask_peers_for_trust(runtime_, host_, agent_);
+  trust_relay_.tick();
   write_off_the_expelled();
   keep_replicas(host_, agent_.directory(), agent_.self());
   leader_spread_.tick(host_, agent_.directory(), agent_.self().name(), runtime_.now());

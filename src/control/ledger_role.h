@@ -7,6 +7,7 @@
 #include "control/leader_spread.h"
 #include "control/silence_watch.h"
 #include "control/sync_server.h"
+#include "control/trust_relay.h"
 #include "control/turns.h"
 #include "control/upgrade.h"
 
@@ -68,6 +69,7 @@ class LedgerRole {
   Controller controller_;
   CertificateClock certificate_clock_;
   Agent agent_;
+  TrustRelay trust_relay_{runtime_, host_, agent_};
   std::pair<uint64_t, uint64_t>
       written_off_at_;  // The revisions of the agent's and the replica's expulsions.
 };

@@ -11,7 +11,8 @@ namespace cw::control {
 namespace {
 
 constexpr size_t kPageBytes = 512 << 10;
-constexpr size_t kLeastRecordBytes = 256;  // However short, a record takes more than this in memory.
+constexpr size_t kLeastRecordBytes = 256;       // However short, a record takes more than this in memory.
+constexpr int kMostExpulsionsInAPage = 20'000;  // With the longest names, 6 MB.
 
 // Chains by the revision at which they last changed for the node.
 using Changes = std::map<uint64_t, ChainId>;
@@ -44,29 +45,55 @@ pb::ChainRecord view_for(const pb::ChainRecord& whole, const pb::NodeSpec& node,
   return record;
 }
 
-// Pages end at a chain's revision, and no two records share one, so the next page begins right after it.
-void add_page(const ClusterState& state, const Changes& changes, uint64_t since, const pb::NodeSpec& node,
-              pb::SyncUpdate& update) {
-  const pb::NodeRecord* known = state.node(node.name());
-  const ChainId chains_at_restart = known == nullptr ? 0 : known->chains_at_restart();
+// Adds the records of one list that lie after `since` and within the update's revision, until they fill a
+// page. The update then ends at the last one's revision. No two records share one, so the next page begins
+// right after it. `add` returns the bytes that a record takes.
+void add_page(const auto& by_revision, uint64_t since, pb::SyncUpdate& update, const auto& add) {
   size_t bytes = 0;
-  for (auto next = changes.upper_bound(since); next != changes.end(); ++next) {
+  for (auto next = by_revision.upper_bound(since);
+       next != by_revision.end() && next->first <= update.revision(); ++next) {
     if (bytes >= kPageBytes) {
       update.set_revision(std::prev(next)->first);
       return update.set_more(true);
     }
+    bytes += std::max(add(next->second), kLeastRecordBytes);
+  }
+}
+
+// Where one list's page must end, for a list that is added only once all have had their say.
+void end_page_within(const auto& by_revision, uint64_t since, pb::SyncUpdate& update) {
+  add_page(by_revision, since, update, [](const auto* record) { return record->ByteSizeLong(); });
+}
+
+void add_chains(const ClusterState& state, const Changes& changes, uint64_t since, const pb::NodeSpec& node,
+                pb::SyncUpdate& update) {
+  const pb::NodeRecord* known = state.node(node.name());
+  const ChainId chains_at_restart = known == nullptr ? 0 : known->chains_at_restart();
+  add_page(changes, since, update, [&](ChainId id) -> size_t {
     if (node.role() == pb::NodeSpec::LEDGER) {
-      pack_assignment(*state.chain(next->second), *update.mutable_assignments());
-      bytes += kLeastRecordBytes;
-      continue;
+      pack_assignment(*state.chain(id), *update.mutable_assignments());
+      return kLeastRecordBytes;
     }
-    pb::ChainRecord& record = *update.add_chains() =
-        view_for(*state.chain(next->second), node, chains_at_restart);
+    pb::ChainRecord& record = *update.add_chains() = view_for(*state.chain(id), node, chains_at_restart);
     show_ports_to(state, node, record);
     if (is_tap(node.role()))
       record.set_vni_seal(vni_seal(state, record.chain().vni(), record.chain().tenant()));
-    bytes += std::max(record.ByteSizeLong(), kLeastRecordBytes);
-  }
+    return record.ByteSizeLong();
+  });
+}
+
+// Expulsions do not wait for their page: a node should refuse the expelled from its first answer on. Only a
+// list that is too long for that comes in pages.
+void add_expulsions(const Trust& trust, uint64_t since, pb::SyncUpdate& update) {
+  trust.tell(since, update);
+  auto& expulsions = *update.mutable_expulsions();
+  if (expulsions.size() <= kMostExpulsionsInAPage) return;
+  std::sort(expulsions.pointer_begin(), expulsions.pointer_end(),
+            [](const auto* one, const auto* other) { return one->revision() < other->revision(); });
+  expulsions.DeleteSubrange(kMostExpulsionsInAPage, expulsions.size() - kMostExpulsionsInAPage);
+  update.set_revision(expulsions.rbegin()->revision());
+  update.set_more(true);
+  update.set_more_expulsions(true);
 }
 
 // The operator has applied or removed that chain, or added it again, and perhaps without this tap.
@@ -110,7 +137,7 @@ void add_work(const ClusterState& state, const pb::NodeSpec& node, uint64_t sinc
   }
   for (const ChainId id : work.left) (*update.mutable_left())[id] = state.chain(id)->verifier();
   *update.mutable_keep() = std::move(keep);
-  add_page(state, changes, since, node, update);
+  add_chains(state, changes, since, node, update);
 }
 
 // A tap needs only group 0, and a verifier its chains' groups too. Each of those comes with its chain.
@@ -141,11 +168,10 @@ pb::TenantRecord orders_of(const pb::TenantRecord& tenant) {
 
 void add_tenants(const ClusterState& state, const pb::NodeSpec& node, uint64_t since,
                  pb::SyncUpdate& update) {
-  if (state.tenants_revision() <= since) return;
-  for (const auto& [name, tenant] : state.tenants()) {
-    if (tenant.revision() > since && tenant.revision() <= update.revision())
-      *update.add_tenants() = node.role() == pb::NodeSpec::GATEWAY ? tenant : orders_of(tenant);
-  }
+  add_page(state.tenants_by_revision(), since, update, [&](const pb::TenantRecord* tenant) {
+    *update.add_tenants() = node.role() == pb::NodeSpec::GATEWAY ? *tenant : orders_of(*tenant);
+    return tenant->ByteSizeLong();
+  });
 }
 
 }  // namespace
@@ -169,9 +195,10 @@ pb::SyncUpdate news_for(const ClusterState& state, const pb::NodeSpec& node, uin
   if (since >= update.revision()) return update;
 
   update.set_edition_is_new(state.settings().edition_raised_at() > since);
-  state.trust().tell(since, update);
+  add_expulsions(state.trust(), since, update);
   if (syncs_with_leader(node.role())) {
-    add_page(state, state.chains_by_revision(), since, node, update);
+    end_page_within(state.tenants_by_revision(), since, update);
+    add_chains(state, state.chains_by_revision(), since, node, update);
   } else {
     add_work(state, node, since, update);
   }

@@ -259,9 +259,12 @@ bool have_same_ports(const pb::Chain& a, const pb::Chain& b) {
                             &pb::Port::SerializeAsString);
 }
 
-std::string full_version(const pb::Chain& chain) {
-  return chain.instances_version() == 0 ? std::to_string(chain.version())
-                                        : fmt::format("{}.{}", chain.version(), chain.instances_version());
+std::string full_version(const pb::ChainRecord& record) {
+  const pb::Chain& chain = record.chain();
+  std::string version = std::to_string(chain.version());
+  if (chain.instances_version() != 0) version += fmt::format(".{}", chain.instances_version());
+  if (record.may_reuse_name()) version += fmt::format("@{}", chain.id());
+  return version;
 }
 
 Status check_version(const ClusterState& state, const pb::ApplySpecs& specs) {
@@ -269,7 +272,7 @@ Status check_version(const ClusterState& state, const pb::ApplySpecs& specs) {
   if (specs.chains_size() != 1) return fail(Code::kInvalid, "an expected version is for exactly one chain");
   const pb::ChainSpec& spec = specs.chains(0);
   const pb::ChainRecord* old = state.chain(spec.tenant(), spec.name());
-  const std::string version = old == nullptr ? "0" : full_version(old->chain());
+  const std::string version = old == nullptr ? "0" : full_version(*old);
   if (version == specs.if_version()) return {};
   return about_chain(spec, fail(Code::kConflict, "its version is {}, and not {:.32}; read it again", version,
                                 specs.if_version()));

@@ -25,8 +25,10 @@ void show_ports_to(const ClusterState& state, const pb::NodeSpec& node, pb::Chai
 bool has_sets(const pb::Chain& chain);
 bool have_same_ports(const pb::Chain& a, const pb::Chain& b);  // In two copies for one tap.
 
-// "3", or "3.1" once instances have joined or left. It differs after every change of the settings.
-std::string full_version(const pb::Chain& chain);
+// "3", or "3.1" once instances have joined or left. It differs after every change of the settings. Every
+// chain begins at 1, so one whose name may have been used adds its id, as in "3.1@17". No name has a version
+// twice.
+std::string full_version(const pb::ChainRecord& record);
 
 // For ApplySpecs.if_version. A chain that does not exist has the version "0".
 Status check_version(const ClusterState& state, const pb::ApplySpecs& specs);

@@ -7,6 +7,7 @@
 #include "control/groups.h"
 #include "control/health.h"
 #include "control/incarnation.h"
+#include "control/joining.h"
 #include "control/machine.h"
 #include "control/protocol.h"
 #include "control/replica_plan.h"
@@ -222,6 +223,23 @@ pb::ClusterStatus make_status(const ClusterState& state, const Roster& roster, c
   return status;
 }
 
+namespace {
+
+// An invitation is made from this, so it must not come from a deposed leader.
+void list_server(raft::Host& host, const std::string& server,
+                 const std::function<void(Result<pb::ClusterStatus>)>& answer) {
+  host.read(kControlGroup, [&host, server, answer](const Status& current) {
+    if (!current) return answer(current.error());
+    if (state_on(host) == nullptr) return answer(no_state());
+    pb::ClusterStatus status;
+    for (pb::NodeSpec& spec : nodes_of_server(*state_on(host), server))
+      *status.add_nodes()->mutable_record()->mutable_spec() = std::move(spec);
+    answer(std::move(status));
+  });
+}
+
+}  // namespace
+
 void serve_status(Runtime& runtime, raft::Host& host, const Roster& roster, std::string own_name) {
   serve<pb::StatusRequest, pb::TapPresence>(runtime, kPresence,
                                             [&](const pb::StatusRequest& request, const auto& answer) {
@@ -234,6 +252,7 @@ void serve_status(Runtime& runtime, raft::Host& host, const Roster& roster, std:
       [&, own_name = std::move(own_name)](raft::GroupId, const pb::StatusRequest& request,
                                           const auto& answer) {
         if (state_on(host) == nullptr) return answer(no_state());
+        if (!request.server().empty()) return list_server(host, request.server(), answer);
         const pb::Group& group = state_on(host)->groups().at(kControlGroup);
         gather_taps(runtime, group, request, [&, request, answer](TapWords taps) {
           const auto job = std::make_shared<StatusJob>(

@@ -14,6 +14,7 @@
 #include "control/spec_rules.h"
 #include "net/certificate.h"
 #include "os/files.h"
+#include "setup/cache_file.h"
 #include "setup/owner.h"
 #include "setup/settings_file.h"
 
@@ -130,20 +131,59 @@ Result<pb::Welcome> open_answer(const pb::JoinAnswer& answer, const control::Joi
               "the answer is not from the authority that the token names, or not for this key");
 }
 
-// What the operator has added to a node's settings stays, for as long as the certificate allows it.
+// The node at its new place, with all that the operator has added to its settings.
+NodeSettings moved_to(NodeSettings node, const NodeSettings& place) {
+  const NodeSettings usual = make_node(node.name, node.role, node.host, node.port);
+  for (const auto port : {&NodeSettings::metrics_port, &NodeSettings::api_port, &NodeSettings::packet_port,
+                          &NodeSettings::return_port}) {
+    if (node.*port == usual.*port) node.*port = place.*port;
+  }
+  if (node.listen == usual.listen) node.listen = place.listen;
+  if (node.listen == node.host) node.listen = place.host;
+  node.host = place.host;
+  node.port = place.port;
+  node.server = place.server;
+  node.capacity_pps = place.capacity_pps;
+  return node;
+}
+
+// The cluster may not know all that a tap runs, as after a restore. So the tap's own cache has the last word.
+Status check_chains_go_on(const DataFolder& data, const NodeSettings& former, const NodeSettings* next) {
+  const auto cache = parse_message<pb::SyncUpdate>(CacheFile::read(data.cache(former.name)));
+  if (!former.is_tap() || !cache) return {};
+  for (const pb::ChainRecord& record : cache->chains()) {
+    const pb::Chain& chain = record.chain();
+    const bool is_moved = next != nullptr && control::has_inline_tap(chain) &&
+                          next->spec().packet_address() != former.spec().packet_address();
+    if (chain.removed() || (next != nullptr && !is_moved)) continue;
+    return fail(
+        Code::kConflict,
+        "the token {} '{}', which runs chain {}/{} here. Invite the server again with --host {} --nodes "
+        "{}={}:{}, or if that node is to end, take it out of {}",
+        is_moved ? "moves" : "leaves out", former.name, chain.tenant(), chain.name(), former.host,
+        former.name, role_name(former.role), former.port, data.settings().string());
+  }
+  return {};
+}
+
 Result<std::string> settings_for(const DataFolder& data, const pb::Identity& holder) {
   const auto former = read_settings(data.settings());
-  std::vector<NodeSettings> nodes;
+  Settings next;
   for (const pb::Identity::Node& listed : holder.nodes()) {
     const auto role = parse_role(control::role_name(listed.role()));
     if (!role) return role.error();
-    NodeSettings& node = nodes.emplace_back(make_node(listed.name(), *role, holder.host(), listed.port()));
+    NodeSettings& node =
+        next.nodes.emplace_back(make_node(listed.name(), *role, holder.host(), listed.port()));
     if (holder.server() != holder.host()) node.server = holder.server();
     node.capacity_pps = listed.capacity_pps();
     const NodeSettings* kept = former ? former->find(listed.name()) : nullptr;
-    if (kept != nullptr && kept->port == node.port && check_described(holder, kept->spec())) node = *kept;
+    if (kept != nullptr && kept->role == node.role) node = moved_to(*kept, node);
   }
-  return format_nodes(nodes, {});
+  for (size_t i = 0; former && i < former->nodes.size(); ++i) {
+    const NodeSettings& node = former->nodes[i];
+    if (Status kept = check_chains_go_on(data, node, next.find(node.name)); !kept) return kept.error();
+  }
+  return format_nodes(next.nodes, {});
 }
 
 Status install(const DataFolder& data, const std::string& authority, const pb::Welcome& welcome,

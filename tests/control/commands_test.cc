@@ -8,6 +8,7 @@
 #include "control/edit.h"
 #include "control/limits.h"
 #include "control/news.h"
+#include "control/ports.h"
 #include "control/protocol.h"
 #include "control/seed.h"
 #include "control/token.h"
@@ -86,7 +87,7 @@ class Commands : public ::testing::Test {
   }
 
   Command stamped(Command command) {
-    stamp(command, 0, [this] { return ++counter_; });
+    stamp(command, 0, [this] { return ++counter_; }, kEdition);
     return command;
   }
   pb::ControlResult run(const Command& command) { return execute(state_, stamped(command)); }
@@ -665,6 +666,122 @@ TEST_F(Commands, H716_ForgettingAStagedChainTellsItsTenantOfNoLoss) {
   run(command);
   ASSERT_TRUE(state_.chain(2)->freed());
   EXPECT_FALSE(state_.tenant("acme")->has_last_freed());
+}
+
+class Versions : public Commands {
+ protected:
+  std::string version() { return full_version(*state_.chain("acme", "trial")); }
+
+  std::string apply_if(const std::string& expected, bool staged, uint32_t max_delay_us = 3000) {
+    Command command = apply({watched("trial", 2)});
+    command.mutable_apply()->mutable_chains(0)->set_staged(staged);
+    command.mutable_apply()->mutable_chains(0)->set_max_delay_us(max_delay_us);
+    command.mutable_apply()->set_if_version(expected);
+    return run(command).error();
+  }
+
+  void remove(bool and_free) {
+    const ChainId id = state_.chain("acme", "trial")->chain().id();
+    Command command;
+    command.mutable_remove_chain()->set_name("trial");
+    run(command);
+    retire(id);
+    command.mutable_decisions()->add_freed(and_free ? id : 0);
+    run(command);
+    ASSERT_EQ(state_.chain(id)->freed(), and_free);
+    ClusterState loaded;
+    save_and_load(state_, store_, loaded);
+    state_ = std::move(loaded);
+  }
+
+  raft::MemoryStore store_;
+};
+
+TEST_F(Versions, V502_GoingLiveEndsTheVersionThatOthersRead) {
+  ASSERT_EQ(apply_if("0", true), "");
+  ASSERT_EQ(version(), "1");
+  ASSERT_EQ(apply_if("1", false, 2000), "");
+  EXPECT_THAT(apply_if("1", false, 5000), HasSubstr("read it again"));
+  EXPECT_EQ(state_.chain("acme", "trial")->chain().max_delay_us(), 2000);
+  EXPECT_EQ(apply_if(version(), false, 5000), "");
+}
+
+class VersionsOfARemovedChain : public Versions,
+                                public testing::WithParamInterface<std::tuple<bool, bool>> {};
+
+TEST_P(VersionsOfARemovedChain, V502_AreNeverUsedAgain) {
+  const auto [staged, freed] = GetParam();
+  std::set<std::string> used;
+  for (int life = 0; life < 3; ++life) {
+    ASSERT_EQ(apply_if("0", staged), "");
+    for (const std::string& former : used) EXPECT_THAT(apply_if(former, staged), HasSubstr("read it again"));
+    used.insert(version());
+    remove(freed);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(StagedOrFreed, VersionsOfARemovedChain,
+                         testing::Combine(testing::Bool(), testing::Bool()));
+
+class LongLists : public Commands {
+ protected:
+  // Gives the bytes of the largest page.
+  size_t sync(Directory& directory, pb::NodeSpec::Role role) {
+    size_t largest = 0;
+    for (bool more = true; more;) {
+      pb::SyncUpdate update = news_for(state_, node("t", role), directory.revision());
+      largest = std::max(largest, update.ByteSizeLong());
+      more = update.more();
+      unpack_assignments(update);
+      directory.trust().learn(update);
+      directory.apply(update);
+      const bool has_all = directory.trust().expulsions().size() == state_.trust().expulsions().size();
+      EXPECT_EQ(update.more_expulsions(), !has_all);
+    }
+    EXPECT_EQ(directory.whole_revision(), state_.revision());
+    return largest;
+  }
+};
+
+TEST_F(LongLists, V602_TenantsComeInPagesAndNoneIsLeftOut) {
+  const auto put_tenant = [&](int number) {
+    pb::TenantRecord tenant;
+    tenant.set_name(std::to_string(number));
+    tenant.set_token_hash(std::string(33'000, 'x') + std::to_string(state_.revision()));
+    state_.put(tenant);
+  };
+  for (const auto role : {pb::NodeSpec::GATEWAY, pb::NodeSpec::LEDGER}) {
+    Directory directory;
+    for (const int step : {1, 7}) {
+      for (int number = 0; number < 1100; number += step) {
+        put_tenant(number);
+        if (number % 300 == 0) state_.put(*state_.chain(1));
+      }
+      EXPECT_LT(sync(directory, role), 1 << 20);
+      ASSERT_EQ(directory.tenants().size(), state_.tenants().size());
+      EXPECT_EQ(directory.find_chain(1) != nullptr, true);
+      for (const auto& [name, tenant] : state_.tenants()) {
+        if (role == pb::NodeSpec::GATEWAY) {
+          EXPECT_EQ(directory.tenants().at(name).revision(), tenant.revision());
+        }
+      }
+    }
+  }
+}
+
+TEST_F(LongLists, V602_SoDoExpulsions) {
+  for (int number = 0; number < 130'000; ++number) {
+    pb::Expulsion expulsion;
+    expulsion.set_whole_server(true);
+    expulsion.set_name(fmt::format("{:0>250}", number * 7919 % 130'000));
+    state_.put(expulsion);
+    if (number == 70'000) state_.put(*state_.chain(1));
+  }
+  for (const auto role : {pb::NodeSpec::GATEWAY, pb::NodeSpec::TAGGER}) {
+    Directory directory;
+    EXPECT_LT(sync(directory, role), 8 << 20);
+    EXPECT_NE(directory.find_chain(1), nullptr);
+  }
 }
 
 }  // namespace

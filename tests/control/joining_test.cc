@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "control/commands.h"
+#include "control/incarnation.h"
 #include "control/join_token.h"
 #include "control/seed.h"
 #include "control/token.h"
@@ -40,7 +41,7 @@ class Joining : public ::testing::Test {
   }
 
   std::string run(pb::ControlCommand command) {
-    stamp(command, wall_, [this] { return ++counter_; });
+    stamp(command, wall_, [this] { return ++counter_; }, kEdition);
     return execute(state_, command).error();
   }
 
@@ -60,6 +61,7 @@ class Joining : public ::testing::Test {
     holder.set_host(host);
     holder.add_nodes()->set_name(node);
     holder.mutable_nodes(0)->set_role(role);
+    holder.mutable_nodes(0)->set_port(1);
     token_ = JoinToken::make(holder, authority_);
     invitation.set_token_key(token_->key());
     invitation.set_authority(authority_);
@@ -89,6 +91,33 @@ class Joining : public ::testing::Test {
     command.mutable_admit()->set_server("new");
     command.mutable_admit()->set_enrolment(enrolment);
     return run(command);
+  }
+
+  void register_node(const pb::NodeSpec& node) {
+    pb::ControlCommand command;
+    *command.mutable_apply()->add_nodes() = node;
+    EXPECT_EQ(run(command), "");
+  }
+
+  void remove_node(const std::string& name) {
+    pb::ControlCommand command;
+    command.set_expel_node(name);
+    EXPECT_EQ(run(command), "");
+  }
+
+  std::vector<std::string> nodes_of_new() const {
+    std::vector<std::string> names;
+    for (const pb::NodeSpec& node : nodes_of_server(state_, "new")) names.push_back(node.name());
+    return names;
+  }
+
+  // With settings that list only the ledger node.
+  void restore() {
+    pb::ApplySpecs specs;
+    *specs.add_nodes() = spec("ledger", Kind::LEDGER, "store");
+    const auto founding =
+        seed_command(*make_seed(specs, "operator", 1, 1), wall_, [this] { return ++counter_; });
+    ASSERT_TRUE(reincarnate(state_, *plan_restore(state_, {}, wall_, 1), founding));
   }
 
   const pb::Identity& holder() const { return state_.invitations().at("new").holder(); }
@@ -239,6 +268,60 @@ TEST_F(Joining, ARemovedNodeStaysOut) {
   removal.set_expel_node("old-tagger");
   ASSERT_EQ(run(removal), "");
   EXPECT_THAT(join(), HasSubstr("was removed"));
+}
+
+TEST_F(Joining, V501_AServerHasWhatItHasJoinedForOrRegisteredUntilThatIsRemoved) {
+  ASSERT_EQ(invite(), "");
+  EXPECT_THAT(nodes_of_new(), testing::IsEmpty());
+  ASSERT_EQ(join(), "");
+  EXPECT_THAT(nodes_of_new(), testing::ElementsAre("tagger"));
+  register_node(spec("tagger", Kind::TAGGER, "new"));
+  register_node(spec("verifier", Kind::VERIFIER, "new"));
+  EXPECT_THAT(nodes_of_new(), testing::ElementsAre("tagger", "verifier"));
+  restore();
+  EXPECT_THAT(nodes_of_new(), testing::ElementsAre("tagger"));
+  remove_node("tagger");
+  EXPECT_THAT(nodes_of_new(), testing::IsEmpty());
+}
+
+TEST_F(Joining, V501_NoInvitationMovesAnInlineTapThatHasAChain) {
+  register_node(spec("tagger", Kind::TAGGER, "new"));
+  register_node(spec("exit", Kind::EXIT, "old"));
+  EXPECT_EQ(invite("new", "tagger", Kind::TAGGER, "elsewhere.example"), "");
+  pb::ControlCommand command;
+  command.mutable_apply()->add_tenants()->set_name("acme");
+  command.mutable_apply()->mutable_tenants(0)->set_token_hash(hash_token("acme"));
+  pb::ChainSpec& chain = *command.mutable_apply()->add_chains();
+  chain.set_tenant("acme");
+  chain.set_name("web");
+  chain.set_vni(1);
+  chain.set_tagger("tagger");
+  chain.set_exit("exit");
+  chain.set_egress_address("out:4789");
+  ASSERT_EQ(run(command), "");
+  EXPECT_THAT(invite("new", "tagger", Kind::TAGGER, "elsewhere.example"), HasSubstr("is inline at"));
+  EXPECT_EQ(invite(), "");
+}
+
+TEST_F(Joining, V509_ARestoreMakesNoSpareOfAJoinedServerThatHadTaps) {
+  ASSERT_EQ(invite("new", "verifier", Kind::VERIFIER), "");
+  ASSERT_EQ(join(), "");
+  register_node(spec("verifier", Kind::VERIFIER, "new"));
+  register_node(spec("tagger", Kind::TAGGER, "new"));
+  remove_node("tagger");
+  for (int restores = 0; restores < 2; ++restores) {
+    restore();
+    register_node(spec("verifier", Kind::VERIFIER, "new"));
+    EXPECT_FALSE(state_.is_spare(state_.work("verifier").host, state_.ledger_hosts()));
+  }
+}
+
+TEST_F(Joining, V509_AJoinedSpareStaysOne) {
+  ASSERT_EQ(invite("new", "verifier", Kind::VERIFIER), "");
+  register_node(spec("verifier", Kind::VERIFIER, "new"));
+  restore();
+  register_node(spec("verifier", Kind::VERIFIER, "new"));
+  EXPECT_TRUE(state_.is_spare(state_.work("verifier").host, state_.ledger_hosts()));
 }
 
 }  // namespace

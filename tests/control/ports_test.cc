@@ -65,12 +65,16 @@ class Ports : public OperatorApi {
   Json apply(const pb::ChainSpec& spec, const std::string& version) {
     pb::ApplySpecs specs;
     *specs.add_chains() = spec;
-    specs.set_if_version(version);
+    if (!version.empty()) specs.set_if_version(version);
     return json({"POST", "apply", node::to_json(specs)});
   }
 
   static constexpr ChainId kChain = 4;
 };
+
+TEST_F(Ports, V502_AnEmptyVersionIsRefused) {
+  EXPECT_THAT(outcome({"POST", "apply", R"({"if_version": ""})"}), HasSubstr("`if_version` is empty"));
+}
 
 TEST_F(Ports, UnderChurnEachServerHasItsOwnRowsAndTheSettingsStay) {
   const pb::ChainRecord before = record();

@@ -16,7 +16,9 @@ class Retention : public testing::Test {
     world_.network().filter = [this](const sim::Packet& packet) {
       if (packet.method == raft::kDeliverMethod && !packet.is_reply) count_erasing_ticks(packet.bytes);
       const bool is_deaf = deaf_ != nullptr && packet.to == deaf_->process->address() && packet.is_reply;
-      return is_deaf && packet.method == control::kSync ? kForever : 0;
+      const bool is_news =
+          packet.method == control::kSync || (packet.method == control::kTrust && !hears_peers_);
+      return is_deaf && is_news ? kForever : 0;
     };
     world_.run_for(10 * kSecond);
   }
@@ -49,6 +51,7 @@ class Retention : public testing::Test {
   Cluster cluster_{1};
   sim::World& world_ = cluster_.world();
   const Cluster::Node* deaf_ = nullptr;  // It hears nothing of group 0.
+  bool hears_peers_ = false;             // If it does, it hands its groups over.
   int erasing_ticks_ = 0;
 };
 
@@ -60,6 +63,13 @@ TEST_F(Retention, H1102_ATimeIsConfirmedOnlyOnceEveryGroupGoesByIt) {
   EXPECT_THAT(set("forever").dump(), testing::HasSubstr("group 1"));
   deaf_ = nullptr;
   EXPECT_EQ(set("forever"), Json::array());
+}
+
+TEST_F(Retention, V601_ALeaderThatHearsNothingOfGroup0LetsAnotherConfirmIt) {
+  deaf_ = &replica(true);
+  hears_peers_ = true;
+  EXPECT_THAT(set("forever").dump(), testing::Not(testing::HasSubstr("group 1")));
+  EXPECT_NE(&replica(true), deaf_);
 }
 
 TEST_F(Retention, H1102_ALaterLeaderDoesNotEraseByTheTimeBefore) {

@@ -28,25 +28,27 @@ namespace {
 using google::protobuf::Descriptor;
 using google::protobuf::FileDescriptor;
 
-void list_enums(const auto& scope, std::string& text) {
+void list_enums(const auto& scope, Edition edition, std::string& text) {
   for (int i = 0; i < scope.enum_type_count(); ++i) {
-    for (int j = 0; j < scope.enum_type(i)->value_count(); ++j)
-      text += fmt::format("{} = {}\n", scope.enum_type(i)->value(j)->full_name(),
-                          scope.enum_type(i)->value(j)->number());
+    for (int j = 0; j < scope.enum_type(i)->value_count(); ++j) {
+      const auto& value = *scope.enum_type(i)->value(j);
+      if (control::is_in_edition(value.full_name(), edition))
+        text += fmt::format("{} = {}\n", value.full_name(), value.number());
+    }
   }
 }
 
 void list_fields(const Descriptor& message, Edition edition, std::string& text) {
   for (int i = 0; i < message.field_count(); ++i) {
     const auto& field = *message.field(i);
-    if (!control::is_in_edition(field, edition)) continue;
+    if (!control::is_in_edition(field.full_name(), edition)) continue;
     text += fmt::format("{} = {}: {}{}\n", field.full_name(), field.number(),
                         field.is_repeated()                   ? "repeated "
                         : field.containing_oneof() != nullptr ? "optional "
                                                               : "",
                         field.message_type() != nullptr ? field.message_type()->name() : field.type_name());
   }
-  list_enums(message, text);
+  list_enums(message, edition, text);
   for (int i = 0; i < message.nested_type_count(); ++i) list_fields(*message.nested_type(i), edition, text);
 }
 
@@ -131,7 +133,7 @@ std::string sample_fields(Edition edition) {
         pb::PushChange::descriptor(), pb::LedgerCommand::descriptor(), raft::pb::Entry::descriptor(),
         pb::SurveyRequest::descriptor(), pb::ExplainRequest::descriptor(), pb::Welcome::descriptor()}) {
     const FileDescriptor& file = *one->file();
-    list_enums(file, text);
+    list_enums(file, edition, text);
     for (int i = 0; i < file.message_type_count(); ++i) list_fields(*file.message_type(i), edition, text);
   }
   for (int method = 0; method <= UINT8_MAX; ++method) {

@@ -122,7 +122,7 @@ def scene(f):
     for flags, cause in (
         (["s8", "--nodes", "ledger"], "needs a bundle"),
         (["s8", "--nodes", "tagger=tagger"], f"'tagger' is a tagger of server '{EDGE}'"),
-        (["s8", "--nodes", "exit:7100,tagger"], "both use"),
+        (["s8", "--nodes", "exit:7100,tagger:7100"], "both use"),
         (["s8", "--nodes", "../x=tagger"], "cannot name a node"),
         (["s8", "--expires", "2d"], "`expires` must be"),
         (["s8", "--host", FRONT], "gateway 'gateway' runs on"),
@@ -150,7 +150,9 @@ def scene(f):
     refuses(join(token, "thief"), "before a restore")
     with open("s7/chainwitness.toml", "a") as settings:
         settings.write("memory_mib = 777\n")
-    assert join(invite("s7", "--host", NEW), "s7").returncode == 0
+    # V501: the backup lacks the server, and only its own disk shows what a token would take from it.
+    refuses(join(invite("s7", "--host", NEW, "--nodes", "exit,verifier"), "s7"), "leaves out 'tagger-s7'")
+    assert join(invite("s7", "--host", NEW, "--capacity-pps", "900"), "s7").returncode == 0
     assert "memory_mib = 777" in pathlib.Path("s7/chainwitness.toml").read_text()
     start_and_watch()
 
@@ -160,7 +162,9 @@ def scene(f):
     f.restore("watching.cwb")
     assert wait(lambda: "nodes" in f.status(), 30)
     last = wait(lambda: max((verdict["sequence"] for verdict in verdicts(-1)), default=0), 30)
-    assert join(invite("s7", "--host", NEW), "s7").returncode == 0
+    settings = pathlib.Path("s7/chainwitness.toml").read_text()
+    assert join(invite("s7"), "s7").returncode == 0
+    assert pathlib.Path("s7/chainwitness.toml").read_text() == settings, "V501: a plain invitation changes nothing"
     start_and_watch(last)
 
     f.operator("server", "expel", "s7", check=False)

@@ -205,6 +205,8 @@ void OperatorApi::add_chain_routes(http::Router& router) {
                if (Status parsed = from_json(request.body, specs); !parsed) return parsed;
                if (!specs.nodes().empty())
                  return fail(Code::kInvalid, "nodes register themselves when they start");
+               if (specs.has_if_version() && specs.if_version().empty())
+                 return fail(Code::kInvalid, "`if_version` is empty; give a version, or leave it out");
                for (pb::TenantSpec& tenant : *specs.mutable_tenants()) give_token(tenant, change.tokens);
                return {};
              }));
@@ -378,10 +380,12 @@ void OperatorApi::record(pb::ControlCommand command, const control::Principal& b
                          std::function<void()> saved) {
   sign(command, by);
   groups_.set_members(control::kControlGroup, agent_.directory().group_addresses(control::kControlGroup));
-  client_.submit(std::move(command), [responder = std::move(responder),
-                                      saved = std::move(saved)](const Result<pb::ControlResult>& result) {
-    result ? saved() : responder->respond(response_for(result.error()));
-  });
+  client_.submit(
+      std::move(command),
+      [responder, saved = std::move(saved)](const Result<pb::ControlResult>& result) {
+        result ? saved() : responder->respond(response_for(result.error()));
+      },
+      [responder] { return !responder->closed(); });
 }
 
 void OperatorApi::submit(Change change, const control::Principal& by, Responder responder) {

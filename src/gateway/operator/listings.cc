@@ -31,7 +31,7 @@ pb::ChainList list_chains(const control::Directory& directory, const std::string
     *info.mutable_spec() = control::spec_of(chain);
     for (const std::string& tap : control::awaited_taps(record)) info.add_waiting_for(tap);
     info.set_version(chain.version());
-    info.set_full_version(control::full_version(chain));
+    info.set_full_version(control::full_version(record));
     info.set_verifier(record.verifier());
     info.set_group(record.group());
     info.set_removed(chain.removed());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/operator/api.h"
+#include "join.pb.h"
 
 namespace cw::node {
 
@@ -15,6 +16,8 @@ class JoinApi {
 
  private:
   void invite(OperatorApi& operators, const http::Request& request, const OperatorApi::Responder& responder);
+  void save_invitation(OperatorApi& operators, const pb::Identity& holder, const pb::InviteRequest& asked,
+                       Nanos life, const control::Principal& by, const OperatorApi::Responder& responder);
   void pass_on(const http::Request& request, const OperatorApi::Responder& responder);
 
   Runtime& runtime_;
