@@ -253,13 +253,18 @@ Status apply_specs(Edit edit, const pb::ApplySpecs& specs) {
     list_differences(edit, specs, chains);
     return {};
   }
+  const TapServers former_servers = servers_of_taps(edit.state, specs);
   for (const pb::NodeSpec& node : specs.nodes()) save_node(edit, node, find_listed);
+  move_ports(edit, former_servers);
   for (const pb::TenantSpec& tenant : specs.tenants()) save_tenant(edit, tenant);
   for (pb::Chain& chain : chains) {
     end_orphan(edit.state, chain.vni());
     const pb::ChainRecord* old = edit.state.chain(chain.tenant(), chain.name());
     const bool goes_live = old != nullptr && old->chain().staged() && !chain.staged();
+    const std::optional before =
+        old != nullptr && !old->ports().empty() ? std::optional(old->chain()) : std::nullopt;
     goes_live ? go_live(edit, *old, std::move(chain)) : save_chain(edit, old, std::move(chain));
+    if (before) follow_renamed_set(edit, *before);
   }
   return {};
 }

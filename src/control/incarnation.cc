@@ -7,6 +7,7 @@
 #include "control/edit.h"
 #include "control/joining.h"
 #include "control/limits.h"
+#include "control/ports.h"
 #include "control/protocol.h"
 #include "control/rollback.h"
 #include "control/spec_rules.h"
@@ -145,7 +146,9 @@ Status reincarnate(ClusterState& state, const pb::Restore& restore, const pb::Co
     free.clear_given_up();
     state.put(std::move(free));
   }
+  const TapServers former_servers = servers_of_taps(state, seed.specs());
   if (Status replaced = replace_nodes(state, seed.specs()); !replaced) return replaced;
+  move_ports(edit, former_servers);
   carry_expulsions(state);
   for (const pb::Group& group : seed.groups()) state.put(group);
   for (const pb::TenantSpec& spec : seed.specs().tenants()) {

@@ -204,6 +204,45 @@ Result<bool> change_rows(Edit edit, const pb::PortChange& change, pb::ChainRecor
   return true;
 }
 
+std::set<std::string> sets_only_in(const pb::Chain& chain, const pb::Chain& other) {
+  std::set<std::string> sets = sets_in(chain);
+  for (const std::string& set : sets_in(other)) sets.erase(set);
+  return sets;
+}
+
+Status check_rows_can_follow(const pb::ChainRecord& old, const pb::Chain& chain) {
+  const std::set<std::string> gone = sets_only_in(old.chain(), chain);
+  const std::set<std::string> added = sets_only_in(chain, old.chain());
+  const auto row =
+      std::ranges::find_if(old.ports(), [&](const pb::Port& each) { return gone.contains(each.set()); });
+  if (row == old.ports().end() || added.empty() || (gone.size() == 1 && added.size() == 1)) return {};
+  return fail(Code::kConflict,
+              "port '{}' is in ports/{}, and it is not clear which set takes its place; rename one set at a "
+              "time, or first delete its ports",
+              row->id(), row->set());
+}
+
+// The servers whose taps are now to have the row.
+std::set<std::string> servers_for(const ClusterState& state, const pb::Chain& chain, const pb::Port& row,
+                                  const TapServers& former) {
+  std::set<std::string> servers;
+  for (const pb::Tap* tap : taps_of(chain)) {
+    const pb::NodeRecord* node = state.node(tap->node());
+    if (node == nullptr) continue;
+    const auto was = former.find(tap->node());
+    const std::string& host = node->spec().host();
+    if ((was != former.end() ? was->second : host) == row.server() && sets_of(*tap).contains(row.set()))
+      servers.insert(host);
+  }
+  return servers.empty() ? std::set{row.server()} : servers;
+}
+
+void put_rows(ClusterState& state, pb::ChainRecord record) {
+  const NodeNames taps = tap_names(record.chain());
+  state.put(std::move(record));
+  for (const std::string& tap : taps) state.wake(tap);
+}
+
 }  // namespace
 
 Status change_port(Edit edit, const pb::PortChange& change) {
@@ -238,7 +277,78 @@ Status admit_sets(Edit edit, const pb::Chain& chain) {
       }
     }
   }
-  return {};
+  const pb::ChainRecord* old = edit.state.chain(chain.tenant(), chain.name());
+  return old != nullptr && edit.is_under(kEditionOfFollowingPorts) ? check_rows_can_follow(*old, chain)
+                                                                   : Status();
+}
+
+TapServers servers_of_taps(const ClusterState& state, const pb::ApplySpecs& changed) {
+  TapServers servers;
+  for (const pb::NodeSpec& spec : changed.nodes()) {
+    const pb::NodeRecord* known = state.node(spec.name());
+    if (known != nullptr && is_tap(spec.role()) && known->spec().host() != spec.host())
+      servers[spec.name()] = known->spec().host();
+  }
+  return servers;
+}
+
+// A server's taps may move one by one, so a row can be on both for a while. One that was put on the new
+// server stands.
+void move_ports(Edit edit, const TapServers& former) {
+  if (!edit.is_under(kEditionOfFollowingPorts)) return;
+  std::set<ChainId> chains;
+  for (const auto& [tap, server] : former) {
+    if (edit.state.node(tap) != nullptr) chains.merge(std::set(edit.state.work(tap).with_ports));
+  }
+  for (const ChainId id : chains) {
+    pb::ChainRecord record = *edit.state.chain(id);
+    std::map<std::pair<std::string, std::string>, pb::Port> rows;  // In the order of row_key().
+    for (const pb::Port& row : record.ports()) {
+      for (const std::string& server : servers_for(edit.state, record.chain(), row, former)) {
+        const auto [place, is_free] = rows.try_emplace({server, row.id()});
+        if (is_free || server == row.server()) (place->second = row).set_server(server);
+      }
+    }
+    record.clear_ports();
+    for (auto& [key, row] : rows) *record.add_ports() = std::move(row);
+    put_rows(edit.state, std::move(record));
+  }
+}
+
+void follow_renamed_set(Edit edit, const pb::Chain& before) {
+  const pb::ChainRecord& saved = *edit.state.chain(before.tenant(), before.name());
+  const std::set<std::string> gone = sets_only_in(before, saved.chain());
+  const std::set<std::string> added = sets_only_in(saved.chain(), before);
+  if (!edit.is_under(kEditionOfFollowingPorts) || gone.size() != 1 || added.size() != 1) return;
+  pb::ChainRecord record = saved;
+  for (pb::Port& row : *record.mutable_ports()) {
+    if (gone.contains(row.set())) row.set_set(*added.begin());
+  }
+  put_rows(edit.state, std::move(record));
+}
+
+std::vector<std::string> list_stranded_ports(const ClusterState& state) {
+  constexpr size_t kMostNamed = 5;
+  std::vector<std::string> warnings;
+  size_t chains = 0;
+  for (const pb::ChainRecord& record : state.chains()) {
+    if (record.chain().removed()) continue;
+    const pb::Port* last = nullptr;
+    const auto row = std::ranges::find_if(record.ports(), [&](const pb::Port& each) {
+      const bool is_like_last =
+          last != nullptr && last->server() == each.server() && last->set() == each.set();
+      last = &each;
+      return !is_like_last && taps_for(state, record.chain(), each).empty();
+    });
+    if (row == record.ports().end() || ++chains > kMostNamed) continue;
+    warnings.push_back(fmt::format(
+        "chain '{}' of tenant '{}' has ports that reach no tap, such as '{}' on {}; list a tap for ports/{} "
+        "there, or delete them",
+        record.chain().name(), record.chain().tenant(), row->id(), row->server(), row->set()));
+  }
+  if (chains > kMostNamed)
+    warnings.push_back(fmt::format("{} more chain(s) have ports that reach no tap", chains - kMostNamed));
+  return warnings;
 }
 
 void show_ports_to(const ClusterState& state, const pb::NodeSpec& node, pb::ChainRecord& record) {
@@ -255,8 +365,11 @@ void show_ports_to(const ClusterState& state, const pb::NodeSpec& node, pb::Chai
 bool has_sets(const pb::Chain& chain) { return !sets_in(chain).empty(); }
 
 bool have_same_ports(const pb::Chain& a, const pb::Chain& b) {
-  return std::ranges::equal(a.ports(), b.ports(), {}, &pb::Port::SerializeAsString,
-                            &pb::Port::SerializeAsString);
+  const auto wherever = [](pb::Port port) {
+    port.clear_server();
+    return port.SerializeAsString();
+  };
+  return std::ranges::equal(a.ports(), b.ports(), {}, wherever, wherever);
 }
 
 std::string full_version(const pb::ChainRecord& record) {

@@ -9,6 +9,7 @@
 #include "control/incarnation.h"
 #include "control/joining.h"
 #include "control/machine.h"
+#include "control/ports.h"
 #include "control/protocol.h"
 #include "control/replica_plan.h"
 #include "control/risks.h"
@@ -178,6 +179,7 @@ void complete_status(const ClusterState& state, const Roster& roster, const std:
     status.add_problems(fmt::format("{}; {} knows of later changes", kWentBackAdvice, ahead));
   judge_health(status, held_retentions(state), chains_on_others_vnis(state));
   for (std::string& risk : list_risks(state)) status.add_risks(std::move(risk));
+  for (std::string& risk : list_stranded_ports(state)) status.add_risks(std::move(risk));
 }
 
 // A fleet's status takes a second to make, so its nodes are added in turns, between other work.

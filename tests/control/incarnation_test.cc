@@ -229,6 +229,15 @@ TEST_F(RestoredPorts, N4600_ComeBackAndCanChange) {
   EXPECT_THAT(problems(), IsEmpty());
 }
 
+TEST_F(RestoredPorts, V504_FollowTapsWhoseServerHasANewName) {
+  for (auto& [name, spec] : settings_) {
+    if (spec.host() == "server-0") spec.set_host("new");
+  }
+  restore("new");
+  ASSERT_EQ(fleet_.state()->chain(last_id())->ports_size(), 1);
+  EXPECT_EQ(fleet_.state()->chain(last_id())->ports(0).server(), "new");
+}
+
 TEST_F(RestoredPorts, N4600_ATapKeepsLaterRowsUntilTheClusterHasThemAgain) {
   put(2);
   restore();

@@ -1,5 +1,7 @@
 #include "control/ports.h"
 
+#include <fmt/ranges.h>
+
 #include "control/commands.h"
 #include "survey.pb.h"
 #include "tap/pull.h"
@@ -149,6 +151,68 @@ TEST_F(Ports, ATapThatRestartsDistrustsItsRowsOnlyUntilTheClusterAnswers) {
   fleet_.world().run_for(kSecond);
   EXPECT_FALSE(copy_at("tagger-0").ports_unconfirmed());
   EXPECT_THAT(rows_at("tagger-0"), ElementsAre("p1"));
+}
+
+class MovingPorts : public Ports {
+ protected:
+  void move(const std::string& tap, const std::string& host) {
+    pb::ControlCommand command;
+    pb::NodeSpec& node = *command.mutable_apply()->add_nodes() = fleet_.state()->node(tap)->spec();
+    node.set_host(host);
+    fleet_.process(tap).kill();  // It would register as before.
+    fleet_.must(command);
+  }
+
+  std::vector<std::string> rows() {
+    std::vector<std::string> texts;
+    for (const pb::Port& row : record().ports())
+      texts.push_back(fmt::format("{} {} {}", row.server(), row.id(), row.set()));
+    return texts;
+  }
+
+  std::string warnings() { return fmt::format("{}", fmt::join(fleet_.status()->risks(), "\n")); }
+
+  static pb::ChainSpec with_sets(const std::vector<std::string>& sets) {
+    pb::ChainSpec spec = with_guests(3);
+    for (pb::InstanceSpec& tagger : *spec.mutable_taggers()) {
+      tagger.clear_at();
+      for (const std::string& set : sets) tagger.add_at(fmt::format("ports/{}:rx", set));
+    }
+    return spec;
+  }
+};
+
+TEST_F(MovingPorts, V504_FollowTheirTapsOneByOne) {
+  pb::ChainSpec spec = with_guests(3);
+  spec.add_exit_at("ports/web:tx back");
+  spec.mutable_taggers(0)->add_at("out3:rx back");
+  ASSERT_TRUE(fleet_.apply(spec));
+  EXPECT_EQ(put(1, 0), "[]");
+  EXPECT_EQ(put(2, 1), "[]");
+  move("tagger-0", "new");
+  EXPECT_THAT(rows(), ElementsAre("new p1 web", "server-0 p1 web", "server-1 p2 web"));
+  move("exit-0", "new");
+  EXPECT_THAT(rows(), ElementsAre("new p1 web", "server-1 p2 web"));
+  EXPECT_THAT(warnings(), testing::Not(HasSubstr("ports")));
+}
+
+TEST_F(MovingPorts, V504_FollowASetThatIsRenamed) {
+  EXPECT_EQ(put(1), "[]");
+  const Result<pb::ControlResult> unclear = fleet_.apply(with_sets({"a", "b"}));
+  ASSERT_FALSE(unclear);
+  EXPECT_THAT(unclear.error().message, HasSubstr("which set takes its place"));
+  ASSERT_TRUE(fleet_.apply(with_sets({"a"})));
+  fleet_.world().run_for(kSecond);
+  ASSERT_EQ(copy_at("tagger-0").ports_size(), 1);
+  EXPECT_EQ(copy_at("tagger-0").ports(0).set(), "a");
+}
+
+TEST_F(MovingPorts, V504_AreNamedByTheStatusIfTheyReachNoTap) {
+  EXPECT_EQ(put(1, 1), "[]");
+  pb::ChainSpec spec = with_guests(3);
+  spec.mutable_taggers()->RemoveLast();
+  ASSERT_TRUE(fleet_.apply(spec));
+  EXPECT_THAT(warnings(), HasSubstr("ports that reach no tap, such as 'p1' on server-1"));
 }
 
 void bind(pb::SavedBindings& bindings, ChainId chain, const std::string& name) {
