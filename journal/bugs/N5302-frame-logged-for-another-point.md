@@ -9,6 +9,6 @@ Class: WRONG
 That frame was logged with the next entry's point or chain. At an exit it then seemed misaddressed, and so dropped. With two chains it was a `drop` in one and an `inject` in the other, which showed a stranger's connection.
 The bench's one case was not traced to its record. The test shows the race with two chains.
 
-**Rule.** An entry is written only if it changes. After one is replaced or deleted, the next write waits for the programs that are running, unless that interface has gone or 0.1 s have passed.
+**Rule.** An entry is written only if it changes. After one is replaced or deleted, the next write waits for the programs that are running. At first it did not if that interface had gone or 0.1 s had passed ([Q25](Q25-freed-entry-and-stalled-cpu.md)).
 
 **Test.** `WatcherTest.N5302_*`, seen to fail without the fix.

@@ -27,8 +27,9 @@ void add_to_stories(const LinkNews& news, const Bindings::Scene& scene, std::map
     story.is_refiltered |= news.refiltered.contains(index);
     const auto bound = scene.bound.find(index);
     const auto had = news.addresses.find(index);
-    story.is_changed |= bound == scene.bound.end() ||
-                        (had != news.addresses.end() && had->second != std::set{bound->second.address});
+    story.is_changed |=
+        bound == scene.bound.end() ||
+        (had != news.addresses.end() && had->second.size() > had->second.count(bound->second.address));
   }
   for (const auto& [name, bearers] : news.names) {
     for (const auto& [index, was_up] : bearers) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <ranges>
 
 #include "chain.pb.h"
 #include "kernel/bindings.h"
@@ -18,6 +19,7 @@ class Backlog {
     // Either a chain's settings, with new ports or a new key but nothing else,
     std::optional<pb::Chain> settings;
     std::map<std::string, int> present;  // and the interfaces that had its new ports' names by then,
+    std::map<int, LinkCounts> counts;    // with what they had passed,
 
     LinkNews news;             // or news.
     bool is_countable = true;  // Otherwise counts cannot show that it does not matter.
@@ -30,6 +32,7 @@ class Backlog {
   };
 
   bool empty() const { return steps_.empty(); }
+  auto unbegun() const { return std::views::drop(steps_, has_begun_ ? 1 : 0); }
   Nanos since() const;  // kForever if it is empty.
 
   void add(Step step) { steps_.push_back(std::move(step)); }

@@ -5,13 +5,14 @@
 #include <algorithm>
 #include <ranges>
 
+#include "kernel/udev.h"
 #include "os/clock.h"
 
 namespace cw::kernel {
 namespace {
 
-// No news comes from another namespace.
-constexpr Nanos kLookAbroadEvery = kSecond;
+// No news comes from another namespace, and so none of a veth's far end.
+constexpr Nanos kLookAgainEvery = kSecond;
 
 bool is_port(const Bindings::Key& key) { return !key.identities.empty(); }
 
@@ -27,14 +28,13 @@ void Bindings::set_chain(ChainId chain, const Wanted& wanted, bool confirmed) {
   const bool may_be_late = !confirmed_.contains(chain);
   if (confirmed) confirmed_.insert(chain);
   for (auto each = bindings_.lower_bound({chain}); each != bindings_.end() && each->first.chain == chain;) {
-    is_unsaved_ |= !wanted.contains(each->first);
-    each = wanted.contains(each->first) ? std::next(each) : bindings_.erase(each);
+    if (const Key key = (each++)->first; !wanted.contains(key)) forget(key);
   }
   std::vector<Key> changed;
   for (const auto& [key, listed] : wanted) {
     Binding& binding = bindings_[key];
     const bool is_new = !std::exchange(binding.is_wanted, true);
-    binding.has_gap |= is_new && may_be_late;
+    binding.has_gap |= is_new && (may_be_late || left_names_.erase(key.name) > 0);
     if (std::exchange(binding.listed, listed) == listed && !is_new) continue;
     if (!is_port(key)) binding.suspects.clear();  // The settings may tell whose they are.
     changed.push_back(key);
@@ -48,9 +48,31 @@ void Bindings::set_chain(ChainId chain, const Wanted& wanted, bool confirmed) {
   }
 }
 
+// Its guests may do anything until it comes back.
+void Bindings::remove_chain(ChainId chain) {
+  set_chain(chain, {});
+  confirmed_.erase(chain);
+}
+
+// No name will lead the next key to an interface that has been renamed.
+void Bindings::forget(const Key& key) {
+  const Binding binding = std::move(bindings_.extract(key).mapped());
+  if (binding.outcome.interface != 0 && binding.last->name != key.name) left_names_.insert(key.name);
+  is_unsaved_ = true;
+}
+
+std::optional<MacAddress> Bindings::address_to_keep(const Key& key) const {
+  const auto found = bindings_.find(key);
+  if (found == bindings_.end() || key.reserved || found->second.outcome.interface == 0) return std::nullopt;
+  const Link& link = *found->second.last;
+  const bool depends =
+      link.guest && !link.has_peer && (is_port(key) || (found->second.has_run && !link.is_anonymous));
+  return depends ? std::optional(link.address) : std::nullopt;
+}
+
 void Bindings::review_soon(Binding& binding) { has_work_ = binding.is_unsure = true; }
 
-bool Bindings::has_work() const { return has_work_ || io::monotonic_now() >= look_abroad_at_; }
+bool Bindings::has_work() const { return has_work_ || io::monotonic_now() >= look_again_at_; }
 
 std::optional<Bindings::Scene> Bindings::scene() const {
   Scene scene;
@@ -90,7 +112,7 @@ void Bindings::end_succession() {
 }
 
 // One that has gone from there may have moved again, so that is a gap in the news.
-void Bindings::look_abroad() {
+void Bindings::look_again() {
   bool is_any_left = false;
   for (auto& [key, binding] : bindings_) {
     const auto has_gone = [](const Place& place) { return is_missing(find_link(place.second, place.first)); };
@@ -99,18 +121,22 @@ void Bindings::look_abroad() {
       links_.reset();
       review_soon(binding);
     }
+    if (binding.outcome.is_blind && !binding.suspects.empty()) review_soon(binding);
     is_any_left |= !binding.abroad.empty();
   }
-  look_abroad_at_ = is_any_left ? io::monotonic_now() + kLookAbroadEvery : kForever;
+  look_again_at_ = is_any_left ? io::monotonic_now() + kLookAgainEvery : kForever;
 }
 
-// A port that gains or loses an address is still the same guest's.
+// A port that gains or loses an address, or its host's, is still the same guest's.
 void Bindings::inherit(const Key& key, const Wanted& wanted) {
   if (bindings_.contains(key)) return;
   for (auto each = bindings_.lower_bound({key.chain, key.name});
        each != bindings_.end() && each->first.chain == key.chain && each->first.name == key.name; ++each) {
-    if (wanted.contains(each->first) ||
-        std::ranges::find_first_of(key.identities, each->first.identities) == key.identities.end())
+    const auto meet = [](const auto& a, const auto& b) {
+      return std::ranges::find_first_of(a, b) != a.end();
+    };
+    if (wanted.contains(each->first) || !is_port(key) || !is_port(each->first) ||
+        !(meet(key.identities, each->first.identities) || meet(wanted.at(key), each->second.listed)))
       continue;
     (bindings_[key] = each->second).is_wanted = false;
     return;
@@ -159,7 +185,7 @@ void Bindings::follow(const Key& key, Binding& binding, const LinkNews& news) {
     };
     const auto had = news.addresses.find(index);
     if (guest_can_hide(*link, key) || owner == Owner::kUnknown ||
-        (had != news.addresses.end() && std::ranges::any_of(had->second, was_own)))
+        (had != news.addresses.end() && std::ranges::any_of(std::views::keys(had->second), was_own)))
       binding.suspects.insert(index);
   }
 }
@@ -167,7 +193,7 @@ void Bindings::follow(const Key& key, Binding& binding, const LinkNews& news) {
 std::vector<Bindings::Change> Bindings::hear(const LinkNews& news) {
   if (news.is_incomplete || !news.names.empty() || (links_ && !*links_)) links_.reset();
   succeeds_ &= !news.is_incomplete;
-  if (io::monotonic_now() >= look_abroad_at_) look_abroad();
+  if (io::monotonic_now() >= look_again_at_) look_again();
   has_work_ = false;
   std::vector<Change> changes;
   for (auto& [key, binding] : bindings_) {
@@ -203,9 +229,17 @@ std::vector<Bindings::Change> Bindings::hear(const LinkNews& news) {
   return changes;
 }
 
+// The interface's own address may go with its name: Calico gives all veths one, and udev derives it.
+Bindings::Owner Bindings::owner_by_host_end(const Link& link, const Key& key, const Binding& binding) {
+  if (link.address != key.identities.front()) return Owner::kAnother;
+  const bool is_sure =
+      link.has_peer ? binding.listed.contains(*link.guest) : link.address != udev_address(key.name);
+  return is_sure ? Owner::kOwn : Owner::kUnknown;
+}
+
 Bindings::Owner Bindings::owner_of(const Link& link, const Key& key, const Binding& binding) {
   if (is_last(link, binding) && !is_readdressed(link, key, binding)) return Owner::kOwn;
-  if (key.by_host_end) return link.address == key.identities.front() ? Owner::kOwn : Owner::kAnother;
+  if (key.by_host_end) return owner_by_host_end(link, key, binding);
   if (is_port(key)) return shows_one_of(link, key.identities) ? Owner::kOwn : Owner::kAnother;
   if (key.reserved || !binding.last || (link.guest == binding.last->guest && !binding.last->is_anonymous) ||
       shows_one_of(link, binding.listed))
@@ -225,6 +259,13 @@ Bindings::Outcome Bindings::judge(const Link& link, const Key& key, const Bindin
   const Owner owner = owner_of(link, key, binding);
   if (owner == Owner::kOwn) return {link.index};
   if (owner == Owner::kAnother) return {0, false, fmt::format("interface {} is another guest's", key.name)};
+  if (key.by_host_end) {
+    return {
+        0, link.is_up,
+        fmt::format("interface {} may be another guest's, since {}", key.name,
+                    link.has_peer ? "its other end has none of the port's addresses"
+                                  : "udev gives that address to any of this name. Give it one of its own")};
+  }
   return {
       0, link.is_up,
       fmt::format("interface {} is new, and may be another guest's. Give its guest a fixed Ethernet address, "
@@ -272,6 +313,8 @@ void Bindings::resolve(const Key& key, Binding& binding, const LinkNews& news) {
   binding.is_unsure = !search(key, binding);
   if (binding.is_unsure) outcome = unanswered;
   weigh_suspects(key, binding);
+  if (outcome.is_blind && !binding.suspects.empty())
+    look_again_at_ = std::min(look_again_at_, io::monotonic_now() + kLookAgainEvery);
   if (binding.has_left || !binding.abroad.empty())
     outcome = {0, true, fmt::format("interface {} has moved to another network namespace", key.name)};
 }
@@ -296,7 +339,7 @@ Status Bindings::search(const Key& key, Binding& binding) {
         binding.has_left = true;
       } else {
         binding.abroad.emplace(*link.space, link.index);
-        look_abroad_at_ = std::min(look_abroad_at_, io::monotonic_now() + kLookAbroadEvery);
+        look_again_at_ = std::min(look_again_at_, io::monotonic_now() + kLookAgainEvery);
       }
     }
   }

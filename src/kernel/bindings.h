@@ -15,7 +15,8 @@ namespace cw::kernel {
 //
 // - A point stays with its interface for as long as that exists, whatever it is called. It knows a guest's
 //   interface again by its mark. Only a tap device that is given another guest's address is let go.
-// - A port takes an interface that has or has had its name, and shows one of its identities.
+// - A port takes an interface that has or has had its name, and shows one of its identities, unless any other
+//   sign shows another guest.
 // - Any other point takes the first interface of its name, and from then on only one that shows the same
 //   guest, or a guest that the chain's points give for that name. A file keeps that, and so does the cluster.
 //
@@ -28,7 +29,7 @@ class Bindings {
     std::string name;
     std::vector<MacAddress> identities;  // Only a port has any.
     bool reserved = false;               // It takes any interface of that name.
-    bool by_host_end = false;  // Its identity is the interface's own address, whatever a guest shows.
+    bool by_host_end = false;            // Its identity is the interface's own address.
 
     auto operator<=>(const Key&) const = default;
   };
@@ -63,12 +64,17 @@ class Bindings {
   Bindings(std::filesystem::path file, bool awaits_recall);
   ~Bindings();
 
-  // Each key comes with the Ethernet addresses that the chain's points give for its name. The chain's other
-  // keys are forgotten. Until they have once been `confirmed`, new ones may be of guests that came long ago.
+  // Each key comes with the Ethernet addresses that the chain's points give for its name, or its port for its
+  // guest. The chain's other keys are forgotten. Until they have once been `confirmed`, new ones may be of
+  // guests that came long ago.
   using Wanted = std::map<Key, std::set<MacAddress>>;
   void set_chain(ChainId chain, const Wanted& wanted, bool confirmed = true);
+  void remove_chain(ChainId chain);
 
   const Outcome& at(const Key& key) const { return bindings_.at(key).outcome; }
+
+  // The address of its interface, if with another that may be another guest's.
+  std::optional<MacAddress> address_to_keep(const Key& key) const;
 
   bool is_absent(const Key& key) const;  // No interface may be its own, whether that runs or not.
 
@@ -113,19 +119,21 @@ class Bindings {
 
   enum class Owner : uint8_t { kOwn, kAnother, kUnknown };
   static Owner owner_of(const Link& link, const Key& key, const Binding& binding);
+  static Owner owner_by_host_end(const Link& link, const Key& key, const Binding& binding);
   static bool knows_guest(const Key& key, const Binding& binding);
   static bool is_last(const Link& link, const Binding& binding);
   static bool is_readdressed(const Link& link, const Key& key, const Binding& binding);
   static bool has_lost_last(const Binding& binding);
   Outcome judge(const Link& link, const Key& key, const Binding& binding) const;
   void inherit(const Key& key, const Wanted& wanted);
+  void forget(const Key& key);
   void follow(const Key& key, Binding& binding, const LinkNews& news);
   void resolve(const Key& key, Binding& binding, const LinkNews& news = {});
   Status search(const Key& key, Binding& binding);
   bool is_another_ports(const Link& link, const Key& key) const;
   void weigh_suspects(const Key& key, Binding& binding);
   void keep(const Link& link, const Key& key, Binding& binding);
-  void look_abroad();
+  void look_again();
   void review_soon(Binding& binding);
 
   // These are in saved_bindings.cc.
@@ -136,13 +144,14 @@ class Bindings {
   std::filesystem::path file_;
   std::string boot_;
   std::map<Key, Binding> bindings_;
-  std::map<Key, bool> unmarked_;                    // With whether the interface is new.
-  std::set<ChainId> confirmed_;                     // The chains of which it has had every key.
+  std::map<Key, bool> unmarked_;      // With whether the interface is new.
+  std::set<std::string> left_names_;  // Of forgotten keys whose interfaces had other names by then.
+  std::set<ChainId> confirmed_;       // The chains of which it has had every key.
   std::optional<Result<std::vector<Link>>> links_;  // All that there are, until there is news of any.
   bool awaits_recall_;
   bool succeeds_ = false;
   bool has_work_ = false;
-  Nanos look_abroad_at_ = kForever;
+  Nanos look_again_at_ = kForever;
   bool is_unsaved_ = false;
   Nanos retry_at_ = kForever;  // After a write that failed.
   std::future<bool> saving_;

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "base/point.h"
+#include "kernel/links.h"
 
 namespace cw::kernel {
 
@@ -15,8 +15,15 @@ struct LinkCounter {
   struct Reading {
     uint64_t frames = 0;  // With those for which its ring had no room.
     uint64_t bytes = 0;
+
+    Reading operator-(const Reading& earlier) const {
+      return {frames - std::min(frames, earlier.frames), bytes - std::min(bytes, earlier.bytes)};
+    }
   };
   std::optional<Reading> read() const;
+
+  // No more than it read while the interface itself, in that direction, had these counts.
+  Reading at(const LinkCounts& counts, Point::Direction direction) const;
 
   struct Source {
     int interface = 0;

@@ -5,6 +5,7 @@
 #include <net/if.h>
 #include <net/if_arp.h>
 #include <sodium.h>
+#include <sys/ioctl.h>
 
 #include <fstream>
 #include <sstream>
@@ -186,8 +187,23 @@ Result<int> index_of_link(const std::string& name) {
               std::system_category().message(errno));
 }
 
-// Each line has a name, a colon, and eight counts for each direction, of which the first is the bytes.
-std::optional<std::map<int, LinkBytes>> bytes_of_links(const std::set<int>& interfaces) {
+std::optional<MacAddress> address_of_link(int index) {
+  const io::Descriptor asker(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ifreq request{};
+  if (if_indextoname(index, request.ifr_name) == nullptr ||
+      ioctl(asker.get(), SIOCGIFHWADDR, &request) != 0 || current_name(index) != request.ifr_name)
+    return std::nullopt;
+  return packet::load<MacAddress>(reinterpret_cast<const uint8_t*>(request.ifr_hwaddr.sa_data));
+}
+
+LinkCounts counts_in(Bytes stats) {
+  rtnl_link_stats64 all{};
+  std::ranges::copy(stats.first(std::min(stats.size(), sizeof all)), reinterpret_cast<uint8_t*>(&all));
+  return {{all.rx_packets, all.rx_bytes}, {all.tx_packets, all.tx_bytes}, all.tx_dropped};
+}
+
+// Each line has a name, a colon, and eight counts for each direction: bytes, frames, errors, drops and more.
+std::optional<std::map<int, LinkCounts>> counts_of_links(const std::set<int>& interfaces) {
   std::map<std::string, int> unread;
   for (const int index : interfaces) {
     if (const std::optional<std::string> name = current_name(index)) {
@@ -196,17 +212,17 @@ std::optional<std::map<int, LinkBytes>> bytes_of_links(const std::set<int>& inte
       return std::nullopt;
     }
   }
-  std::map<int, LinkBytes> counts;
+  std::map<int, LinkCounts> counts;
   std::ifstream file("/proc/thread-self/net/dev");
   for (std::string line; !unread.empty() && std::getline(file >> std::ws, line);) {
     const size_t colon = line.find(':');
     const auto wanted = unread.extract(line.substr(0, colon));
     if (!wanted) continue;
     std::istringstream rest(line.substr(colon + 1));
-    std::array<uint64_t, 9> numbers{};
+    std::array<uint64_t, 12> numbers{};
     for (uint64_t& number : numbers) rest >> number;
     if (!rest || current_name(wanted.mapped()) != wanted.key()) return std::nullopt;
-    counts[wanted.mapped()] = {numbers.front(), numbers.back()};
+    counts[wanted.mapped()] = {{numbers[1], numbers[0]}, {numbers[9], numbers[8]}, numbers[11]};
   }
   return unread.empty() ? std::optional(counts) : std::nullopt;
 }
@@ -220,6 +236,16 @@ Result<Link> LinkNews::find(int index) const {
 Result<Link> LinkNews::find(const std::string& name) const {
   const auto told = std::ranges::find(tap_devices, name, [](const auto& each) { return each.second.name; });
   return is_current && !is_incomplete && told != tap_devices.end() ? told->second : find_link(name);
+}
+
+// If it has had that address twice, the first time counts.
+std::map<int, LinkCounts> LinkNews::counts_as_addressed() const {
+  std::map<int, LinkCounts> counts;
+  for (const auto& [index, link] : tap_devices) {
+    const auto had = addresses.find(index);
+    if (!is_incomplete && had != addresses.end()) counts[index] = had->second.at(link.address).counts;
+  }
+  return counts;
 }
 
 Result<io::Descriptor> listen_to_links() {
@@ -261,8 +287,12 @@ void read_link_news(int socket, LinkNews& news) {
       news.tap_devices[index] = parse_link(all.subspan(sizeof message.header), std::nullopt);
     }
     if (is_running(message.place)) news.ran.insert(index);
-    if (const auto address = number_in<MacAddress>(message.attributes, IFLA_ADDRESS))
-      news.addresses[index].insert(*address);
+    if (const auto address = number_in<MacAddress>(message.attributes, IFLA_ADDRESS)) {
+      auto& had = news.addresses[index];
+      had.try_emplace(*address, LinkNews::Addressed{counts_in(value_in(message.attributes, IFLA_STATS64))});
+      for (auto& [each, told] : had) told.is_latest = each == *address;
+      had.at(*address).was_up |= (message.place.ifi_flags & IFF_UP) != 0;
+    }
     if (type != RTM_DELLINK) continue;
     news.deleted.insert(index);
     if (number_in<int>(message.attributes, IFLA_NEW_IFINDEX)) news.moved.insert(index);

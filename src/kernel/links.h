@@ -9,6 +9,7 @@
 
 #include "base/point.h"
 #include "os/udp.h"
+#include "packet/bytes.h"
 
 // The interfaces of this thread's network namespace, and the news of their changes.
 namespace cw::kernel {
@@ -57,32 +58,48 @@ Result<std::string> add_mark(const Link& link, const std::string& name);
 // These wait for no lock.
 std::string name_of_link(int index);                 // For a message.
 Result<int> index_of_link(const std::string& name);  // As for find_link().
+std::optional<MacAddress> address_of_link(int index);
 
-// Linux has then closed it, and no frame of it is in any program. This waits for no lock.
+// Linux has then closed it, though a program may still have a frame of it. This waits for no lock.
 bool has_gone(int interface);
 
-// The bytes that these interfaces have passed, but for those that have gone. This waits for no lock either,
-// but reads every interface's counts. Nothing if interfaces changed meanwhile.
-struct LinkBytes {
-  uint64_t received = 0;
-  uint64_t sent = 0;
+// All that an interface has passed, by its own counts.
+struct LinkCounts {
+  struct Passed {
+    uint64_t frames = 0;
+    uint64_t bytes = 0;
+  };
 
-  uint64_t of(Point::Direction direction) const {
+  Passed received;
+  Passed sent;
+  uint64_t unsent = 0;  // Frames that it has dropped instead.
+
+  const Passed& of(Point::Direction direction) const {
     return direction == Point::Direction::kRx ? received : sent;
   }
 };
-std::optional<std::map<int, LinkBytes>> bytes_of_links(const std::set<int>& interfaces);
+LinkCounts counts_in(Bytes stats);  // An rtnl_link_stats64.
+
+// But for those that have gone. This waits for no lock either, but reads every interface's counts. Nothing if
+// interfaces changed meanwhile.
+std::optional<std::map<int, LinkCounts>> counts_of_links(const std::set<int>& interfaces);
 
 // What may have changed.
 struct LinkNews {
   std::set<int> interfaces;
-  std::set<int> refiltered;                       // Those of them whose qdiscs or filters have,
-  std::set<int> deleted;                          // those that have left the namespace,
-  std::set<int> moved;                            // and those of these that live on in another.
-  std::set<int> ran;                              // Those that were running at some time.
-  std::set<int> made;                             // Those that have just come into being here.
-  std::map<int, Link> tap_devices;                // Those that still exist, as last told of.
-  std::map<int, std::set<MacAddress>> addresses;  // That each has had.
+  std::set<int> refiltered;         // Those of them whose qdiscs or filters have,
+  std::set<int> deleted;            // those that have left the namespace,
+  std::set<int> moved;              // and those of these that live on in another.
+  std::set<int> ran;                // Those that were running at some time.
+  std::set<int> made;               // Those that have just come into being here.
+  std::map<int, Link> tap_devices;  // Those that still exist, as last told of.
+
+  struct Addressed {
+    LinkCounts counts;  // When the address was first told of.
+    bool was_up = false;
+    bool is_latest = false;
+  };
+  std::map<int, std::map<MacAddress, Addressed>> addresses;  // That each has had.
 
   // Each name that was told of, the interfaces that have had it, and whether each was up meanwhile.
   std::map<std::string, std::map<int, bool>> names;
@@ -94,6 +111,9 @@ struct LinkNews {
   bool is_current = false;
   Result<Link> find(int index) const;
   Result<Link> find(const std::string& name) const;
+
+  // What each tap device had passed before it got the address that it has now, or before this news.
+  std::map<int, LinkCounts> counts_as_addressed() const;
 
   bool concerns(int interface) const { return anything || interfaces.contains(interface); }
 };

@@ -6,7 +6,6 @@
 #include <set>
 
 #include "base/slice.h"
-#include "base/time.h"
 #include "kernel/program.h"
 #include "kernel/programs/terms_layout.h"
 
@@ -28,11 +27,15 @@ class PointMap {
   // If they cannot be written, there are none.
   void set_terms(const TermsKey& key, const std::optional<Terms>& terms);
 
+  // The next write would wait. The second does that now, so call it when there is nothing else to do.
+  bool has_freed() const { return has_freed_; }
+  void await_readers();
+
  private:
   using Place = std::pair<int, std::string>;  // A map, and a key's bytes.
 
   bool write_entry(int map, const auto& key, const auto& value);
-  void delete_entry(int map, const auto& key, uint32_t interface);  // 0 if it is no one interface's.
+  void delete_entry(int map, const auto& key);
   bool lead_to_slices(const PointKey& key);
   void erase_plain(const PointKey& key, const Slice& slice);
 
@@ -41,7 +44,7 @@ class PointMap {
   int slices_ = program_.map("slices");
   int selectors_ = program_.map("selectors");
   std::map<Place, std::string> entries_;
-  Nanos freed_at_ = kLongAgo;
+  bool has_freed_ = false;
   std::map<uint64_t, std::set<Slice>> plain_;                            // By hook.
   std::map<uint64_t, std::set<std::pair<uint16_t, uint32_t>>> tunnels_;  // By hook, their ports and VNIs.
 };

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <vector>
 
 #include "base/time.h"
 
@@ -24,11 +25,15 @@ class PointNumbers {
 
   uint16_t at(const Place& place) const { return numbers_.at(place); }
 
-  void free_if(const auto& is_unused, Nanos now) {
+  // Returns their numbers.
+  std::vector<uint16_t> free_if(const auto& is_unused, Nanos now) {
+    std::vector<uint16_t> unused;
     std::erase_if(numbers_, [&](const auto& each) {
-      if (is_unused(each.first)) freed_.emplace_back(now, each.second);
+      if (is_unused(each.first)) unused.push_back(each.second);
       return is_unused(each.first);
     });
+    for (const uint16_t number : unused) freed_.emplace_back(now, number);
+    return unused;
   }
 
  private:

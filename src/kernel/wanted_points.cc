@@ -18,6 +18,12 @@ WantedPoint share_of(const pb::Chain& chain, int index, Point point) {
 
 }  // namespace
 
+std::set<MacAddress> addresses_of(const pb::Port& port) {
+  std::set<MacAddress> addresses;
+  for (const std::string& text : port.macs()) addresses.insert(*parse_mac(text));
+  return addresses;
+}
+
 // A tunnel's point takes only the chain's own VNI, whoever is behind it.
 std::vector<WantedPoint> wanted_points(const pb::Chain& chain, std::span<const Point> points) {
   std::vector<WantedPoint> wanted;

@@ -12,6 +12,7 @@ struct WantedPoint {
 };
 
 // The cluster has checked the ports.
+std::set<MacAddress> addresses_of(const pb::Port& port);  // Its guest's.
 std::vector<WantedPoint> wanted_points(const pb::Chain& chain, std::span<const Point> points);
 
 // The Ethernet addresses that any of the chain's plain points give, by the names of their interfaces.

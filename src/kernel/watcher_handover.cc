@@ -1,10 +1,8 @@
 // How a Watcher's points pass from one process to the next.
 
-#include <linux/membarrier.h>
-#include <sys/syscall.h>
-
 #include <ranges>
 
+#include "kernel/grace_period.h"
 #include "kernel/watcher.h"
 
 namespace cw::kernel {
@@ -45,9 +43,10 @@ void Watcher::take_over(std::vector<Hooks::Attachment> attachments) {
   resettle(off, heard_at_);
 }
 
-// The barrier waits for every program that is running.
 Watcher::WholeChains Watcher::drain_last(Sink& sink) {
-  if (!loaded_ || syscall(SYS_membarrier, MEMBARRIER_CMD_GLOBAL, 0, 0) != 0) return {};
+  if (!loaded_ || !await_running_programs()) return {};
+  loaded_->hooks->read_news(backlog_.open_news(heard_at_).news);
+  hide_strangers();
   while (!loaded_->reader.drain(sink)) {
   }
   if (loaded_->reader.awaits_fragments()) return {};

@@ -50,16 +50,29 @@ bool Watcher::hear_changes(const Auditor::News& audit) {
   return changed;
 }
 
+void Watcher::hide_strangers() {
+  for (const Backlog::Step& step : backlog_.unbegun())
+    addresses_.hear(step.news, step.since - kNewsLag, loaded_->reader);
+}
+
 void Watcher::work() {
-  while (!backlog_.empty() || loaded_->hooks->has_unannounced()) {
+  for (bool has_rested = false;;) {
     if (backlog_.empty()) {
-      loaded_->hooks->announce_one();
+      if (loaded_->hooks->has_unannounced()) {
+        loaded_->hooks->announce_one();
+      } else if (loaded_->points.has_freed() && !std::exchange(has_rested, true)) {
+        loaded_->points.await_readers();
+      } else {
+        return;
+      }
       continue;
     }
+    has_rested = false;
     if (LinkNews* news = backlog_.only_news()) {
       loaded_->hooks->read_news(*news);
       news->is_current = true;
     }
+    hide_strangers();
     const bool is_countable = uses_keeper() && !loaded_->hooks->awaits_shaper() && !queues_.is_due();
     const Backlog::Step& step = backlog_.begin_step(is_countable ? bindings_.scene() : std::nullopt);
     step_began_at_ = io::monotonic_now();
@@ -85,9 +98,9 @@ void Watcher::count_instead() {
   Auditor& auditor = loaded_->hooks->auditor();
   if (start < next_count_ || std::min(backlog_.since(), auditor.round_began_at()) > start - kLongWork) return;
   const std::optional<Backlog::Stakes> stakes = backlog_.stakes();
-  const auto passed = stakes ? bytes_of_links(stakes->silent) : std::nullopt;
+  const auto passed = stakes ? counts_of_links(stakes->silent) : std::nullopt;
   const auto is_silent = [&](int index) {
-    return passed->contains(index) && passed->at(index).received + passed->at(index).sent == 0;
+    return passed->contains(index) && passed->at(index).received.bytes + passed->at(index).sent.bytes == 0;
   };
   if (passed && std::ranges::all_of(stakes->silent, is_silent) &&
       std::ranges::all_of(stakes->gone, has_gone)) {
@@ -113,8 +126,9 @@ Watcher::Births Watcher::rebind(const LinkNews& news, Nanos since) {
       note_departure(id, change.former, news, since);
     }
   }
-  Births births;
+  Births births{.before = news.counts_as_addressed()};
   for (const SideId& id : changed) lay_side(id, since, births);
+  addresses_.settle(news, loaded_->reader);
   bindings_.add_marks();
   return births;
 }
@@ -145,14 +159,17 @@ void Watcher::resettle(const std::vector<Hooks::Hook>& off, Nanos since) {
 void Watcher::hear_audit(const Auditor::News& news, Sink& sink) {
   const Nanos now = io::monotonic_now();
   audited_through_ = news.through;
-  std::erase_if(bypassed_, [now](const auto& each) { return each.second.first < now; });
+  for (auto& [id, places] : bypassed_)
+    std::erase_if(places, [now](const auto& each) { return each.second.first < now; });
+  std::erase_if(bypassed_, [](const auto& each) { return each.second.empty(); });
   for (const Auditor::Bypass& bypass : news.bypasses) {
     for (const auto& [id, spot] : holders_at(bypass.interface, bypass.direction)) {
       const Error why =
           fail(Code::kIo, "frames get past its program at {}, as by tcx, XDP or an earlier filter",
                describe({spot.hook}));
       const WatchedSide& side = sides_.at(id);
-      if (bypass.is_trouble && bypassed_.insert_or_assign(id, std::pair(now + kBypassIsTrouble, why)).second)
+      if (bypass.is_trouble &&
+          bypassed_[id].insert_or_assign(bypass.interface, std::pair(now + kBypassIsTrouble, why)).second)
         spdlog::warn("chain {} is not watched: {}", side.name, why.message);
       if (bypass.packets && !side.removed) {
         sink.add_lapse({Lapse::Kind::kDoubt, id.second, bypass.since, now,

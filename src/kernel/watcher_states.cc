@@ -21,12 +21,21 @@ pb::TapSurvey Watcher::end_survey(Survey& survey) {
   for (const tap::Side side : {tap::Side::kIn, tap::Side::kOut}) {
     const SideId id{survey.chain(), side};
     if (const auto bypass = bypassed_.find(id); bypass != bypassed_.end())
-      found.set_unwatched(bypass->second.second.message);
+      found.set_unwatched(bypass->second.begin()->second.second.message);
     if (const Status watched = sides_.contains(id) ? check(id) : Status(); !watched)
       found.set_unwatched(watched.error().message);
   }
   if (gates() != nullptr) found.set_unheld(std::string(gates()->obstacle_of(survey.chain())));
   return found;
+}
+
+Status Watcher::check_all_at(SideId id, const Wanted& wanted) const {
+  if (Status whole = check_ports_known(id); !whole) return whole;
+  if (Status attached = check(id, wanted); !attached) return attached;
+  const auto places = bypassed_.find(id);
+  if (places == bypassed_.end()) return {};
+  const auto bypass = places->second.find(bindings_.at(wanted.key).interface);
+  return bypass == places->second.end() ? Status() : bypass->second.second;
 }
 
 pb::PortStates Watcher::port_states(ChainId id) const {
@@ -39,7 +48,7 @@ pb::PortStates Watcher::port_states(ChainId id) const {
     pb::PortStates::Entry& entry = *states.add_ports();
     *entry.mutable_port() = side->second.ports[wanted.port];
     const Bindings::Outcome& outcome = bindings_.at(wanted.key);
-    const Status watched = check(side->first, wanted);
+    const Status watched = check_all_at(side->first, wanted);
     entry.set_state(!watched                 ? pb::PortStates::BLIND
                     : outcome.interface == 0 ? pb::PortStates::ABSENT
                                              : pb::PortStates::WATCHED);
@@ -70,7 +79,7 @@ void Watcher::add_troubles(WatcherStats& stats) const {
   }
   for (const auto& [id, trouble] : bypassed_) {
     if (!check(id) || sides_.at(id).removed || stats.unwatched++ > 0) continue;
-    stats.trouble = "a chain is not watched: " + trouble.second.message;
+    stats.trouble = "a chain is not watched: " + trouble.begin()->second.second.message;
   }
 }
 

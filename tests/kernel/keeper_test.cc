@@ -69,13 +69,6 @@ class KeeperTest : public WatcherTest {
     return before;
   }
 
-  void drain_slowly_until(const std::function<bool()>& done) {
-    drain_until([&] {
-      std::this_thread::sleep_for(std::chrono::milliseconds(2));
-      return done();
-    });
-  }
-
   void await_complete_logs() {
     const Nanos now = io::monotonic_now();
     drain_slowly_until([&] { return watcher->audited_through() > now; });

@@ -120,12 +120,18 @@ class PortsTest : public WatcherTest {
     watcher->set_chain(settings);
   }
 
-  void put_port(const std::string& mac = kGuest, const std::string& interface = "vm") {
+  void put_port(const std::string& mac = kGuest, const std::string& interface = "vm",
+                const std::string& direction = "tx") {
     pb::Port& port = *settings.add_ports();
     port.set_set("guests");
     port.set_interface(interface);
     port.add_macs(mac);
-    watch("ports/guests:tx");
+    watch("ports/guests:" + direction);
+  }
+
+  void give_host_mac(const std::string& mac) {
+    settings.mutable_ports(0)->set_host_mac(mac);
+    watcher->set_chain(settings);
   }
 
   // Every host's end has one address, as with Calico.
@@ -173,10 +179,7 @@ class PortsTest : public WatcherTest {
 
   void await_audit() {
     const Nanos now = io::monotonic_now();
-    drain_until([&] {
-      std::this_thread::sleep_for(std::chrono::milliseconds(5));
-      return watcher->audited_through() > now;
-    });
+    drain_slowly_until([&] { return watcher->audited_through() > now; });
   }
 
   bool logs_a_frame(const char* interface = "vm") {
@@ -337,12 +340,154 @@ TEST_F(PortsTest, N4601_AGuestWhoseAddressDiffersInItsFirstByteIsAStranger) {
 
 TEST_F(PortsTest, N4601_NoGuestCanShowAHostEndsAddress) {
   put_port();
-  settings.mutable_ports(0)->set_host_mac(kStranger);
-  watcher->set_chain(settings);
+  give_host_mac(kStranger);
   boot(kStranger);
+  EXPECT_FALSE(logs_a_frame());
+  take_address(kGuest);
   EXPECT_FALSE(logs_a_frame());
   OwnNetwork::run(fmt::format("ip link set dev vm address {}", kStranger));
   EXPECT_TRUE(logs_a_frame());
+}
+
+TEST_F(PortsTest, V405_AHostEndsAddressGivesNoVethWhoseOtherEndIsAStrangers) {
+  put_port();
+  give_host_mac("ee:ee:ee:ee:ee:ee");
+  for (const char* guest : {kGuest, kStranger, kGuest}) {
+    boot(guest);
+    EXPECT_EQ(logs_a_frame(), guest == kGuest);
+    EXPECT_EQ(state_of(0), guest == kGuest ? pb::PortStates::WATCHED : pb::PortStates::BLIND);
+    stop();
+  }
+}
+
+TEST_F(PortsTest, V405_NorATapDeviceThatHasItFromUdev) {
+  const std::optional<MacAddress> derived = udev_address("vm");
+  if (!derived) GTEST_SKIP() << "it needs /etc/machine-id";
+  const std::string address = fmt::format("{:02x}", fmt::join(*derived, ":"));
+  put_port();
+  give_host_mac(address);
+  const io::Descriptor guest = boot_on_tap_device(address);
+  EXPECT_FALSE(logs_a_frame());
+  EXPECT_EQ(state_of(0), pb::PortStates::BLIND);
+}
+
+TEST_F(PortsTest, V406_WhatATapDeviceLogsForItsNextGuestIsNotShown) {
+  enum class Then : uint8_t { kStays, kGoes, kComesBack, kRowGoes, kReload };
+  for (const bool as_port : {false, true}) {
+    for (const Then then : {Then::kStays, Then::kGoes, Then::kComesBack, Then::kRowGoes, Then::kReload}) {
+      SCOPED_TRACE(fmt::format("{} {}", as_port, static_cast<int>(then)));
+      forget_all();
+      io::Descriptor guest = boot_on_tap_device("fe:00:00:00:01:01");
+      as_port ? put_port() : watch("vm:tx");
+      ASSERT_TRUE(logs_a_frame());
+      sink = {};
+      OwnNetwork::run("ip link set dev vm address fe:00:00:00:07:07");
+      const Nanos before = io::monotonic_now();
+      send(numbered_frame(2), {}, "vm");
+      if (then == Then::kGoes) guest = io::Descriptor(-1);
+      if (then == Then::kComesBack) OwnNetwork::run("ip link set dev vm address fe:00:00:00:01:01");
+      if (then == Then::kRowGoes) settings.clear_ports();
+      if (then == Then::kRowGoes) watcher->set_chain(settings);
+      if (then == Then::kReload) reload();
+      drain();
+      EXPECT_THAT(sink.got[0], IsEmpty());
+      EXPECT_TRUE(std::ranges::any_of(sink.lapses, [&](const Lapse& lapse) { return lapse.to > before; }));
+      EXPECT_TRUE(then != Then::kComesBack || logs_a_frame());
+    }
+  }
+}
+
+TEST_F(PortsTest, V406_NorIfTheNewsIsLost) {
+  const io::Descriptor guest = boot_on_tap_device("fe:00:00:00:01:01");
+  put_port();
+  unheard(Gap::kOverflow, [&] {
+    OwnNetwork::run("ip link set dev vm address fe:00:00:00:07:07");
+    send(numbered_frame(2), {}, "vm");
+  });
+  drain();
+  EXPECT_THAT(sink.got[0], IsEmpty());
+}
+
+TEST_F(PortsTest, V404_WhatADeviceCarriedForEarlierGuestsExcusesNothing) {
+  for (const bool is_put_last : {false, true}) {
+    for (const int unseen : {0, 1}) {
+      forget_all();
+      watch("ports/guests:rx");
+      const Packet frame = numbered_frame(1);
+      const io::Descriptor guest =
+          boot_on_tap_device(is_put_last ? "fe:00:00:00:01:01" : "fe:00:00:00:07:07");
+      const auto speak = [&](int frames) {
+        while (frames-- > 0) ASSERT_GT(::write(guest.get(), frame.data(), frame.size()), 0);
+      };
+      if (!is_put_last) put_port(kGuest, "vm", "rx");
+      speak(50);
+      drain();
+      sink = {};
+      if (is_put_last) put_port(kGuest, "vm", "rx");
+      if (!is_put_last) OwnNetwork::run("ip link set dev vm address fe:00:00:00:01:01");
+      speak(unseen);
+      await_audit();
+      EXPECT_EQ(sink.unlogged(1), is_put_last || unseen == 0 ? 0 : most_packets(1, frame.size()));
+      EXPECT_EQ(state_of(0), pb::PortStates::WATCHED);
+    }
+  }
+}
+
+TEST_F(PortsTest, V409_AVethWhoseGuestGetsItsAddressLateIsWatched) {
+  const io::Descriptor other = new_namespace();
+  put_port();
+  boot(kStranger);
+  move("guest", other);
+  const auto in_guest = [&](const std::string& change) {
+    OwnNetwork::run(
+        fmt::format("nsenter --net=/proc/{}/fd/{} ip link set dev guest {}", getpid(), other.get(), change));
+  };
+  in_guest("up");
+  OwnNetwork::run("until ip link show dev vm | grep -q 'state UP'; do sleep 0.01; done");
+  ASSERT_EQ(state_of(0), pb::PortStates::BLIND);
+  in_guest(fmt::format("address {}", kGuest));
+  drain_slowly_until([&] { return state_of(0) == pb::PortStates::WATCHED; });
+  EXPECT_TRUE(logs_a_frame());
+}
+
+TEST_F(PortsTest, V410_APortIsBlindWhileFramesGetPastItsProgram) {
+  boot(kGuest);
+  put_port();
+  put_port(kStranger, "other");
+  await_audit();
+  const int on = 1;
+  setsockopt(raw.get(), SOL_PACKET, PACKET_QDISC_BYPASS, &on, sizeof on);
+  send(numbered_frame(1), {}, "vm");
+  drain_slowly_until([&] { return !watcher->stats().trouble.empty(); });
+  EXPECT_EQ(state_of(0), pb::PortStates::BLIND);
+  EXPECT_EQ(state_of(1), pb::PortStates::ABSENT);
+}
+
+TEST_F(PortsTest, V410_AndWhileItsRowIsUnconfirmed) {
+  boot(kGuest);
+  settings.set_ports_unconfirmed(true);
+  put_port();
+  EXPECT_EQ(state_of(0), pb::PortStates::BLIND);
+}
+
+TEST_F(PortsTest, V412_ARenamedInterfaceIsNotAbsentWhateverBecomesOfItsRow) {
+  enum class Change : uint8_t { kHostMac, kRowComesBack, kChainComesBack };
+  for (const Change change : {Change::kHostMac, Change::kRowComesBack, Change::kChainComesBack}) {
+    forget_all();
+    boot(kGuest);
+    put_port();
+    if (change == Change::kChainComesBack) watcher->remove_chain(1);
+    rename("own");
+    drain();
+    if (change == Change::kHostMac) {
+      give_host_mac("ee:ee:ee:ee:ee:ee");
+    } else {
+      settings.clear_ports();
+      if (change == Change::kRowComesBack) watcher->set_chain(settings);
+      put_port();
+    }
+    EXPECT_EQ(state_of(0), change == Change::kHostMac ? pb::PortStates::WATCHED : pb::PortStates::BLIND);
+  }
 }
 
 TEST_F(PortsTest, N4602_APortThatIsRenamedBeforeTheTapLooksIsWatched) {
@@ -584,8 +729,7 @@ TEST_F(PortsTest, N4606_SuchAVethExcusesOnlyTheTimeThatItRan) {
 
 TEST_F(PortsTest, N4606_AStrangersVethExcusesNothingIfTheRowGivesItsHostEnd) {
   put_port();
-  settings.mutable_ports(0)->set_host_mac("02:00:00:00:09:09");
-  watcher->set_chain(settings);
+  give_host_mac("02:00:00:00:09:09");
   boot(kStranger);
   EXPECT_FALSE(logs_a_frame());
   EXPECT_EQ(state_of(0), pb::PortStates::ABSENT);
@@ -680,10 +824,7 @@ TEST_F(PortsTest, N5401_AStrangerThatShowedItsAddressAbroadExcusesNothingOnceItH
     ASSERT_EQ(state_of(0), pb::PortStates::BLIND);
     if (with_its_namespace) other = io::Descriptor(-1);
     if (!with_its_namespace) OwnNetwork::run("ip link delete dev guest");
-    drain_until([&] {
-      std::this_thread::sleep_for(std::chrono::milliseconds(5));
-      return state_of(0) == pb::PortStates::ABSENT;
-    });
+    drain_slowly_until([&] { return state_of(0) == pb::PortStates::ABSENT; });
     EXPECT_EQ(state_of(0), pb::PortStates::ABSENT);
   }
 }
@@ -826,6 +967,24 @@ TEST_F(PortsTest, ItIsBlindUntilTheClusterConfirmsThePortsFromItsDisk) {
   drain();
   sink = {};
   expect_no_lapse();
+}
+
+using PointMapTest = InOwnNetwork;
+
+TEST_F(PointMapTest, Q25_AFreedEntryAwaitsItsReadersAfterAnyTimeAndWhateverBecameOfItsInterface) {
+  PointMap points(*Program::load("watch"));
+  const PointKey of_none{.interface = 999};
+  ASSERT_TRUE(points.put(of_none, {}, {.slot = 1}));
+  EXPECT_FALSE(points.has_freed());
+  ASSERT_TRUE(points.put(of_none, {}, {.slot = 2}));
+  std::this_thread::sleep_for(std::chrono::milliseconds(150));
+  EXPECT_TRUE(points.has_freed());
+  points.await_readers();
+  EXPECT_FALSE(points.has_freed());
+  points.erase(of_none, {});
+  EXPECT_TRUE(points.has_freed());
+  ASSERT_TRUE(points.put(of_none, {}, {.slot = 3}));
+  EXPECT_FALSE(points.has_freed());
 }
 
 // As udev 252 gave it, on a machine with this id.

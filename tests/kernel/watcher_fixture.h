@@ -129,6 +129,13 @@ class WatcherTest : public InOwnNetwork {
     }
   }
 
+  void drain_slowly_until(const std::function<bool()>& done) {
+    drain_until([&] {
+      std::this_thread::sleep_for(std::chrono::milliseconds(2));
+      return done();
+    });
+  }
+
   void expect_on_both_sides(const std::vector<Packet>& datagrams) {
     drain_until([&] { return sink.got[1].size() >= datagrams.size(); });
     for (const std::vector<Packet>& side : sink.got) EXPECT_EQ(in_hex(side), in_hex(datagrams));

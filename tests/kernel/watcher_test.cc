@@ -388,7 +388,19 @@ TEST_F(WatcherTest, NewsOfOneInterfaceMakesItAskAboutNoOther) {
   EXPECT_THAT(sink.lapses, IsEmpty());
 }
 
+TEST_F(WatcherTest, V911_TcxShowsWhatIsSentBesideAnIngressQdisc) {
+  if (!has_tcx()) GTEST_SKIP() << "it needs Linux 6.6";
+  OwnNetwork::run("tc qdisc add dev a ingress");
+  watcher->set_chain(chain(1));
+  send(numbered_frame(1));
+  expect_on_both_sides({in_vxlan(numbered_frame(1), 1)});
+  EXPECT_EQ(watcher->stats().trouble, "");
+  EXPECT_THAT(sink.lapses, IsEmpty());
+  OwnNetwork::run("! tc filter show dev a ingress | grep -q on_tx");
+}
+
 TEST_F(WatcherTest, AnIngressQdiscCannotShowWhatIsSent) {
+  if (has_tcx()) GTEST_SKIP() << "it needs a kernel before 6.6";
   OwnNetwork::run("tc qdisc add dev a ingress");
   watcher->set_chain(chain(1, {"a:tx"}, {"a:rx"}));
   drain();
