@@ -8,6 +8,7 @@ namespace {
 
 // What all the news together says of one interface.
 struct Story {
+  std::set<std::string> names;
   bool is_of_interest = false;
   bool is_changed = false;  // From the name and address with which it is bound.
   bool was_up = false;
@@ -36,6 +37,7 @@ void add_to_stories(const LinkNews& news, const Bindings::Scene& scene, std::map
       Story& story = stories[index];
       story.is_of_interest |= scene.names.contains(name);
       story.was_up |= was_up;
+      story.names.insert(name);
       story.is_changed = story.is_changed || scene.bound.at(index).name != name;
     }
   }
@@ -98,6 +100,10 @@ std::optional<Backlog::Stakes> Backlog::stakes() const {
       stakes.watched.insert(index);
     } else if (story.is_tap_device) {
       stakes.silent.insert(index);
+      const auto is_wanted = [&](const std::string& name) { return scene.names.contains(name); };
+      if (story.was_up && std::ranges::none_of(story.names, is_wanted))
+        return std::nullopt;  // It is renamed.
+      if (story.was_up) stakes.unread.insert(story.names.begin(), story.names.end());
     } else {
       return std::nullopt;  // Its own counts may lag, or leave out what is put straight into its peer.
     }

@@ -29,9 +29,14 @@ class Backlog {
     std::set<int> silent;   // Tap devices that must have passed nothing.
     std::set<int> watched;  // Interfaces whose programs must have seen all that they have passed,
     std::set<int> gone;     // and those that must no longer be there.
+
+    // The names of those silent ones that have been up, and so may hold frames that their guests have not
+    // read.
+    std::set<std::string> unread;
   };
 
   bool empty() const { return steps_.empty(); }
+  const std::deque<Step>& steps() const { return steps_; }
   auto unbegun() const { return std::views::drop(steps_, has_begun_ ? 1 : 0); }
   Nanos since() const;  // kForever if it is empty.
 

@@ -76,6 +76,9 @@ class Bindings {
   // The address of its interface, if with another that may be another guest's.
   std::optional<MacAddress> address_to_keep(const Key& key) const;
 
+  int interface_of(const Key& key) const { return bindings_.contains(key) ? at(key).interface : 0; }
+  const Link& link_of(const Key& key) const { return *bindings_.at(key).last; }  // If it has an interface.
+
   bool is_absent(const Key& key) const;  // No interface may be its own, whether that runs or not.
 
   std::vector<Change> hear(const LinkNews& news);

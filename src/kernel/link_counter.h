@@ -15,6 +15,7 @@ struct LinkCounter {
   struct Reading {
     uint64_t frames = 0;  // With those for which its ring had no room.
     uint64_t bytes = 0;
+    std::optional<MacAddress> receiver;  // The address of a veth's far end, if that counts what it sends.
 
     Reading operator-(const Reading& earlier) const {
       return {frames - std::min(frames, earlier.frames), bytes - std::min(bytes, earlier.bytes)};
@@ -24,6 +25,8 @@ struct LinkCounter {
 
   // No more than it read while the interface itself, in that direction, had these counts.
   Reading at(const LinkCounts& counts, Point::Direction direction) const;
+
+  uint64_t most_packets_in_ring() const;
 
   struct Source {
     int interface = 0;
@@ -37,6 +40,8 @@ struct LinkCounter {
   bool exact = false;  // It counts nothing else, and lags only by the frames in its ring,
   uint32_t ring = 0;   // which has room for so many.
   bool whole = false;  // It counts a merged frame as the hook has it, and not perhaps as its packets.
+  bool is_peers = false;
+  bool is_running = false;  // The interface was, when this was made.
 };
 
 bool may_have_xdp(int interface);  // True unless Linux says that it has no such program.

@@ -20,10 +20,6 @@ namespace {
 constexpr unsigned kHasCarrier = 1 << 16;  // IFF_LOWER_UP, whose header clashes with net/if.h.
 constexpr std::string_view kMarkPrefix = "chainwitness/";  // No primary name has a slash.
 
-bool is_running(const ifinfomsg& head) {
-  return (head.ifi_flags & IFF_UP) != 0 && (head.ifi_flags & kHasCarrier) != 0;
-}
-
 std::optional<std::string> current_name(int index) {
   std::array<char, IF_NAMESIZE> name{};
   return if_indextoname(index, name.data()) != nullptr ? std::optional<std::string>(name.data())
@@ -63,7 +59,7 @@ Link parse_link(Bytes message, std::optional<int32_t> space) {
             .name = text_in(attributes, IFLA_IFNAME),
             .is_ethernet = head.ifi_type == ARPHRD_ETHER || head.ifi_type == ARPHRD_LOOPBACK,
             .is_up = (head.ifi_flags & IFF_UP) != 0,
-            .is_running = is_running(head),
+            .is_running = is_running(head.ifi_flags),
             .address = number_in<MacAddress>(attributes, IFLA_ADDRESS).value_or(MacAddress()),
             .space = space};
   for (const Attribute& each : attributes_in(value_in(attributes, IFLA_PROP_LIST))) {
@@ -112,6 +108,8 @@ Result<std::set<int32_t>> other_namespaces() {
 }
 
 }  // namespace
+
+bool is_running(unsigned flags) { return (flags & IFF_UP) != 0 && (flags & kHasCarrier) != 0; }
 
 // libvirt and OpenStack give a tap device its guest's address, with fe for its first byte, or fa if that was
 // fe.
@@ -286,7 +284,7 @@ void read_link_news(int socket, LinkNews& news) {
       const Bytes all(reinterpret_cast<const uint8_t*>(&message), message.header.nlmsg_len);
       news.tap_devices[index] = parse_link(all.subspan(sizeof message.header), std::nullopt);
     }
-    if (is_running(message.place)) news.ran.insert(index);
+    if (is_running(message.place.ifi_flags)) news.ran.insert(index);
     if (const auto address = number_in<MacAddress>(message.attributes, IFLA_ADDRESS)) {
       auto& had = news.addresses[index];
       had.try_emplace(*address, LinkNews::Addressed{counts_in(value_in(message.attributes, IFLA_STATS64))});

@@ -35,6 +35,8 @@ struct Link {
   std::optional<int32_t> space;  // The id of its namespace, if that is another. Then `index` is of that too.
 };
 
+bool is_running(unsigned flags);  // As in Link, by an interface's flags.
+
 // Whether it shows a guest that has this address.
 bool shows(const Link& link, const MacAddress& guest);
 bool shows_one_of(const Link& link, const auto& guests) {

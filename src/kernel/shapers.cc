@@ -94,6 +94,24 @@ uint64_t queue_length(int interface) {
   return frames;
 }
 
+// One that waits may be merged, and so be any number.
+std::optional<uint64_t> packets_ever_queued(int interface) {
+  std::optional<uint64_t> packets;
+  const auto take = [&](Bytes answer) {
+    const Bytes discipline = answer.subspan(sizeof(tcmsg));
+    const Bytes stats = value_in(discipline, TCA_STATS);
+    const std::string kind = text_in(discipline, TCA_KIND);
+    if (load<tcmsg>(answer.data()).tcm_handle != 0 || kind == "noqueue" || kind == "noop" ||
+        stats.size() < sizeof(tc_stats))
+      return;
+    if (const auto counts = load<tc_stats>(stats.data()); counts.qlen == 0 && counts.drops == 0)
+      packets = counts.packets;
+  };
+  std::ignore = Netlink(RTM_GETQDISC, NLM_F_ECHO, tcmsg{.tcm_ifindex = interface, .tcm_parent = TC_H_ROOT})
+                    .send("ask", take);
+  return packets;
+}
+
 std::map<int, uint32_t> queue_drops() {
   std::map<int, uint32_t> drops;
   for_each_root(0, [&](int index, const tc_stats& counts) { drops[index] = counts.drops; });

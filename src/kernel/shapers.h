@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -22,6 +23,9 @@ std::set<int> shapers_of(int interface);
 // The frames that wait in the interface's queueing disciplines.
 uint64_t queue_length(int interface);
 inline bool has_queue(int interface) { return queue_length(interface) != 0; }
+
+// All packets that have come to the qdisc which Linux gave the interface. Nothing if it has another, or none.
+std::optional<uint64_t> packets_ever_queued(int interface);
 
 // The frames that each interface's queueing disciplines have dropped, by its index. A merged frame is one.
 std::map<int, uint32_t> queue_drops();

@@ -18,6 +18,13 @@ constexpr Nanos kNewsLag = 10 * kMillisecond;
 constexpr Nanos kLongWork = 20 * kMillisecond;
 constexpr int kCountingRestOverWork = 8;
 
+// Until then it would rather wait than doubt a new port.
+constexpr Nanos kVeryLongWork = 200 * kMillisecond;
+
+// A neighbour may go on sending to an address for about so long after it last heard from it.
+constexpr Nanos kOddAddressLasts = 30 * kSecond;
+constexpr size_t kMostOddAddresses = 64;  // Of a side.
+
 // Long enough for a health check to see a single bypass.
 constexpr Nanos kBypassIsTrouble = 30 * kSecond;
 
@@ -93,7 +100,7 @@ void Watcher::follow(const LinkNews& news, Nanos since) {
 }
 
 // While the keeper or the audit waits, counts that need no lock may show that the logs lack nothing.
-void Watcher::count_instead() {
+void Watcher::count_instead(Sink& sink) {
   const Nanos start = io::monotonic_now();
   Auditor& auditor = loaded_->hooks->auditor();
   if (start < next_count_ || std::min(backlog_.since(), auditor.round_began_at()) > start - kLongWork) return;
@@ -102,11 +109,15 @@ void Watcher::count_instead() {
   const auto is_silent = [&](int index) {
     return passed->contains(index) && passed->at(index).received.bytes + passed->at(index).sent.bytes == 0;
   };
-  if (passed && std::ranges::all_of(stakes->silent, is_silent) &&
-      std::ranges::all_of(stakes->gone, has_gone)) {
-    counted_through_ = std::max(
-        counted_through_,
-        std::min({heard_at_, queues_.owed_from(), auditor.counted_through(stakes->watched, step_began_at_)}));
+  const auto unread =
+      passed ? lapses_for_unread(stakes->unread, std::max(backlog_.since() - kNewsLag, counted_through_))
+             : std::nullopt;
+  if (unread && (unread->empty() || backlog_.since() < start - kVeryLongWork) &&
+      std::ranges::all_of(stakes->silent, is_silent) && std::ranges::all_of(stakes->gone, has_gone)) {
+    const Nanos counted =
+        std::min({heard_at_, queues_.owed_from(), auditor.counted_through(stakes->watched, step_began_at_)});
+    if (counted > counted_through_) std::ranges::for_each(*unread, std::bind_front(&Sink::add_lapse, &sink));
+    counted_through_ = std::max(counted_through_, counted);
   }
   next_count_ = io::monotonic_now() + kCountingRestOverWork * (io::monotonic_now() - start);
   next_count_ = std::max(next_count_, start + kLongWork / 2);
@@ -117,16 +128,19 @@ Watcher::Births Watcher::rebind(const LinkNews& news, Nanos since) {
   for (const Bindings::Change& change : bindings_.hear(news)) {
     for (const Side side : {Side::kIn, Side::kOut}) {
       const SideId id{change.key.chain, side};
-      if (!sides_.contains(id) || std::ranges::count(sides_.at(id).wanted, change.key, &Wanted::key) == 0)
-        continue;
-      changed.insert(id);
-      if (change.may_have_missed)
-        note_unwatched(id, since,
-                       fail(Code::kIo, "interface {} may have passed frames unseen", change.key.name));
-      note_departure(id, change.former, news, since);
+      if (!sides_.contains(id)) continue;
+      for (const Wanted& wanted : sides_.at(id).wanted) {
+        if (wanted.key != change.key) continue;
+        changed.insert(id);
+        if (change.may_have_missed)
+          note_unwatched(id, since,
+                         fail(Code::kIo, "interface {} may have passed frames unseen", change.key.name),
+                         wanted.guest);
+        note_departure(id, change.former, wanted.guest, news, since);
+      }
     }
   }
-  Births births{.before = news.counts_as_addressed()};
+  Births births{.before = news.counts_as_addressed(), .ran = news.ran};
   for (const SideId& id : changed) lay_side(id, since, births);
   addresses_.settle(news, loaded_->reader);
   bindings_.add_marks();
@@ -135,13 +149,14 @@ Watcher::Births Watcher::rebind(const LinkNews& news, Nanos since) {
 
 // Linux closes an interface before it takes its programs off, so one that has gone has passed nothing unseen,
 // unless its filters changed first, or its audit was left open. One that lives on may pass anything.
-void Watcher::note_departure(SideId id, int interface, const LinkNews& news, Nanos since) {
+void Watcher::note_departure(SideId id, int interface, const tap::Guest& guest, const LinkNews& news,
+                             Nanos since) {
   for (const Spot& spot : sides_.at(id).spots) {
     if (spot.hook.interface != interface) continue;
     const std::optional<Nanos> unsettled = loaded_->hooks->unsettled_since(spot.hook);
     if (unsettled || news.anything || news.refiltered.contains(interface) || !has_gone(interface)) {
       note_unwatched(id, std::min(since, unsettled.value_or(kForever)),
-                     fail(Code::kIo, "an interface may have passed frames unseen before it went"));
+                     fail(Code::kIo, "an interface may have passed frames unseen before it went"), guest);
     }
   }
 }
@@ -151,7 +166,8 @@ void Watcher::resettle(const std::vector<Hooks::Hook>& off, Nanos since) {
     for (const Spot& spot : spots_on(hook)) {
       settle(spot, since);
       for (const SideId& id : claims_.at(spot).sides)
-        note_unwatched(id, since, fail(Code::kIo, "its program was off {} for a moment", describe(spot)));
+        note_unwatched(id, since, fail(Code::kIo, "its program was off {} for a moment", describe(spot)),
+                       guest_at(id, spot.hook));
     }
   }
 }
@@ -162,6 +178,9 @@ void Watcher::hear_audit(const Auditor::News& news, Sink& sink) {
   for (auto& [id, places] : bypassed_)
     std::erase_if(places, [now](const auto& each) { return each.second.first < now; });
   std::erase_if(bypassed_, [](const auto& each) { return each.second.empty(); });
+  for (const auto& [interface, far_ends] : news.far_ends) {
+    for (const Auditor::FarEnd& far_end : far_ends) hear_far_end(interface, far_end);
+  }
   for (const Auditor::Bypass& bypass : news.bypasses) {
     for (const auto& [id, spot] : holders_at(bypass.interface, bypass.direction)) {
       const Error why =
@@ -173,23 +192,74 @@ void Watcher::hear_audit(const Auditor::News& news, Sink& sink) {
         spdlog::warn("chain {} is not watched: {}", side.name, why.message);
       if (bypass.packets && !side.removed) {
         sink.add_lapse({Lapse::Kind::kDoubt, id.second, bypass.since, now,
-                        *bypass.packets * side.one_missed.packets, id.first});
+                        *bypass.packets * side.one_missed.packets, id.first, guest_at(id, spot.hook)});
       } else {
-        Nanos& since = unwatched_.try_emplace(id, bypass.since).first->second;
-        since = std::min(since, bypass.since);
+        extend_unwatched(id, bypass.since, guest_at(id, spot.hook));
       }
+    }
+  }
+}
+
+void Watcher::hear_far_end(int interface, const Auditor::FarEnd& far_end) {
+  const std::vector<Spot> spots = spots_on({interface, Point::Direction::kTx});
+  if (!spots.empty()) far_ends_[interface] = far_end.address;
+  for (const Spot& spot : spots) {
+    for (const SideId& id : claims_.at(spot).sides) {
+      const auto misses = [&](const Wanted& wanted) {
+        return leaves_out(wanted, far_end.address) && bindings_.interface_of(wanted.key) == interface;
+      };
+      if (std::ranges::any_of(sides_.at(id).wanted, misses))
+        note_unwatched(id, far_end.since,
+                       fail(Code::kConflict, "the guest of {} has a new address", name_of_link(interface)),
+                       guest_at(id, spot.hook));
     }
   }
 }
 
 void Watcher::tell_unwatched(Sink& sink) {
   for (const Lapse& lapse : std::exchange(untold_, {})) sink.add_lapse(lapse);
-  for (auto each = unwatched_.begin(); each != unwatched_.end();) {
-    const auto [chain, side] = each->first;
-    const Nanos now = io::monotonic_now();
-    const Lapse::Kind kind = sides_.at(each->first).removed ? Lapse::Kind::kRemoved : Lapse::Kind::kUnwatched;
-    sink.add_lapse({kind, side, std::exchange(each->second, now), now, 0, chain});
-    each = backlog_.empty() && check(each->first) ? unwatched_.erase(each) : std::next(each);
+  for (auto& [id, guests] : unwatched_) {
+    const bool is_removed = sides_.at(id).removed;
+    for (auto& [guest, since] : guests) {
+      const Nanos now = io::monotonic_now();
+      sink.add_lapse({is_removed ? Lapse::Kind::kRemoved : Lapse::Kind::kUnwatched, id.second,
+                      std::exchange(since, now), now, 0, id.first, is_removed ? tap::Guest() : guest});
+    }
+    if (backlog_.empty()) std::erase_if(guests, [&](const auto& each) { return !!check(id, each.first); });
+  }
+  std::erase_if(unwatched_, [](const auto& each) { return each.second.empty(); });
+}
+
+// What is sent to such an address reaches the guest, and is in no exit's log.
+void Watcher::tell_odd_addresses(Sink& sink) {
+  const Reader::OddAddresses seen = loaded_->reader.take_odd_addresses();
+  if (!std::exchange(has_odd_addresses_, false) && seen.empty()) return;
+  const Nanos now = io::monotonic_now();
+  for (auto& [id, side] : sides_) {
+    for (const auto& [where, time] : seen) {
+      const auto& [point, address] = where;
+      if (!side.slot || *side.slot != point.first) continue;
+      const Hooks::Hook hook = side.hooks.at(point.second);
+      if (side.odd_addresses.size() == kMostOddAddresses &&
+          !side.odd_addresses.contains({hook.interface, address}))
+        continue;
+      const bool is_told = hook.direction == Point::Direction::kRx && !guest_at(id, hook).empty();
+      side.odd_addresses.try_emplace({hook.interface, address}, OddAddress{time, time, is_told})
+          .first->second.seen_at = time;
+    }
+    for (auto& [where, odd] : side.odd_addresses) {
+      if (odd.is_told)
+        sink.add_lapse({Lapse::Kind::kMisaddressed,
+                        id.second,
+                        std::exchange(odd.told_until, now),
+                        now,
+                        0,
+                        id.first,
+                        {{where.second}}});
+    }
+    std::erase_if(side.odd_addresses,
+                  [&](const auto& each) { return each.second.seen_at + kOddAddressLasts < now; });
+    has_odd_addresses_ |= !side.odd_addresses.empty();
   }
 }
 

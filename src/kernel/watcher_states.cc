@@ -1,5 +1,7 @@
 // What a Watcher says of itself to an operator.
 
+#include <fmt/ranges.h>
+
 #include <cassert>
 
 #include "kernel/watcher.h"
@@ -32,9 +34,20 @@ pb::TapSurvey Watcher::end_survey(Survey& survey) {
 Status Watcher::check_all_at(SideId id, const Wanted& wanted) const {
   if (Status whole = check_ports_known(id); !whole) return whole;
   if (Status attached = check(id, wanted); !attached) return attached;
+  const int interface = bindings_.at(wanted.key).interface;
+  const std::set<MacAddress> listed = addresses_of(sides_.at(id).ports[wanted.port]);
+  const auto& odd = sides_.at(id).odd_addresses;
+  for (auto each = odd.lower_bound({interface, {}}); each != odd.end() && each->first.first == interface;
+       ++each) {
+    if (listed.contains(each->first.second)) continue;
+    return fail(Code::kConflict,
+                "frames at {} have the address {:02x}, which the port lacks. If that is its guest's, put it "
+                "again with that",
+                name_of_link(interface), fmt::join(each->first.second, ":"));
+  }
   const auto places = bypassed_.find(id);
   if (places == bypassed_.end()) return {};
-  const auto bypass = places->second.find(bindings_.at(wanted.key).interface);
+  const auto bypass = places->second.find(interface);
   return bypass == places->second.end() ? Status() : bypass->second.second;
 }
 
@@ -71,7 +84,7 @@ WatcherStats Watcher::stats() const {
 void Watcher::add_troubles(WatcherStats& stats) const {
   if (gates() != nullptr && !gates()->status()) stats.trouble = gates()->status().error().message;
   if (loaded_ && !loaded_->sampler->status()) stats.trouble = loaded_->sampler->status().error().message;
-  for (const auto& [id, since] : unwatched_) {
+  for (const auto& [id, guests] : unwatched_) {
     const Status watched = check(id);
     if (watched || sides_.at(id).removed) continue;
     stats.unattached.insert(id.first);

@@ -6,6 +6,7 @@
 #include "base/connection.h"
 #include "base/verdict.h"
 #include "packet/sighting.h"
+#include "tap/guest.h"
 #include "tap/ties.h"
 #include "timing/legacy/plan.h"
 #include "timing/spells.h"
@@ -236,6 +237,11 @@ struct Lapse {
   Nanos to = 0;
   uint64_t packets = 0;
   ChainId chain = 0;  // 0 if the tap cannot know whose packets they were.
+
+  // A port's, from kEditionOfGuests. At a tagger the lapse is then only about that guest's packets, and at an
+  // exit about those for it. kMisaddressed says that it uses these addresses, for which no exit takes a
+  // frame.
+  Guest guest;
 
   bool operator==(const Lapse&) const = default;
 };

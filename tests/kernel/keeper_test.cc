@@ -30,6 +30,7 @@ class KeeperTest : public WatcherTest {
                                         .has_keeper = true}));
     settings.set_id(1);
     settings.set_vni(1);
+    settings.set_edition(kEdition);
     settings.mutable_exit()->set_node("e");
     settings.mutable_exit()->add_points("ports/guests:tx");
     boot(1);
@@ -134,7 +135,10 @@ TEST_F(KeeperTest, N5304_LogsGoOnWhilePortsComeAndGoAndTheKeyChanges) {
   deliver(2);
   await_complete_logs();
   EXPECT_EQ(sink.got[0].size(), 2);
-  EXPECT_THAT(sink.lapses, IsEmpty());
+  for (const tap::Lapse& lapse : sink.lapses) {  // Frames may have waited for the new guest.
+    EXPECT_EQ(lapse.kind, tap::Lapse::Kind::kUnlogged);
+    EXPECT_THAT(lapse.guest.addresses, testing::ElementsAre(*parse_mac("02:00:00:00:01:02")));
+  }
 }
 
 TEST_F(KeeperTest, ButNotPastAFrameOfANewPort) {
@@ -143,6 +147,17 @@ TEST_F(KeeperTest, ButNotPastAFrameOfANewPort) {
   boot(2);
   await_complete_logs();
   expect_the_logs_to_wait_for_a_lapse(deliver(2));
+}
+
+TEST_F(KeeperTest, R802_NorOneThatItsGuestHasYetToRead) {
+  lock.emplace();
+  put_port(2);
+  boot(2);
+  const Nanos sent = io::monotonic_now();
+  send(numbered_frame(1), {}, name_of(2).c_str());
+  await_complete_logs();
+  EXPECT_TRUE(std::ranges::any_of(
+      sink.lapses, [&](const tap::Lapse& lapse) { return lapse.from < sent && lapse.to > sent; }));
 }
 
 TEST_F(KeeperTest, NorOfOneThatCameAndWent) {

@@ -114,6 +114,7 @@ class PortsTest : public WatcherTest {
   void watch(const std::string& point) {
     settings.set_id(1);
     settings.set_vni(1);
+    settings.set_edition(edition);
     settings.mutable_exit()->set_node("e");
     settings.mutable_exit()->clear_points();
     settings.mutable_exit()->add_points(point);
@@ -210,6 +211,7 @@ class PortsTest : public WatcherTest {
   }
 
   pb::Chain settings;
+  Edition edition = kEdition;
   std::filesystem::path file = std::filesystem::temp_directory_path() / fmt::format("bindings-{}", getpid());
 };
 
@@ -914,23 +916,140 @@ TEST_F(PortsTest, N4692_OnlyAFrameFromBeforeTheProgramRanIsMissed) {
   }
 }
 
-TEST_F(PortsTest, FramesThatWaitedForANewGuestAreALapseWhenItReadsThem) {
-  put_port();
-  const io::Descriptor guest(open("/dev/net/tun", O_RDWR | O_CLOEXEC));
-  if (guest.get() < 0) GTEST_SKIP() << "it needs /dev/net/tun";
-  ifreq request{{"vm"}};
-  request.ifr_flags = IFF_TAP | IFF_NO_PI;
-  ASSERT_EQ(ioctl(guest.get(), TUNSETIFF, &request), 0);
-  OwnNetwork::run("ip link set dev vm address fe:00:00:00:01:01 up");  // As libvirt has it.
-  Packet frame = numbered_frame(1);
-  send(frame, {}, "vm");
-  EXPECT_EQ(state_of(0), pb::PortStates::WATCHED);
-  expect_no_lapse();
-  ASSERT_GT(read(guest.get(), frame.data(), frame.size()), 0);
+TEST_F(PortsTest, R802_FramesThatWaitForANewGuestAreALapseAtOnceAndWhenItReadsThem) {
+  for (const bool has_qdisc : {true, false}) {
+    for (const Edition each : {kEdition, kPreviousEdition}) {
+      forget_all();
+      sink = {};
+      edition = each;
+      put_port();
+      const io::Descriptor guest = boot_on_tap_device("fe:00:00:00:01:01");
+      if (!has_qdisc) OwnNetwork::run("tc qdisc add dev vm root noqueue");  // As libvirt has it.
+      Packet frame = numbered_frame(1);
+      const Nanos sent = io::monotonic_now();
+      send(frame, {}, "vm");
+      EXPECT_EQ(state_of(0), pb::PortStates::WATCHED);
+      ASSERT_EQ(sink.lapses.size(), 1);
+      EXPECT_LT(sink.lapses[0].from, sent);
+      EXPECT_EQ(sink.lapses[0].kind, edition == kEdition ? Lapse::Kind::kUnlogged : Lapse::Kind::kDoubt);
+      EXPECT_EQ(sink.lapses[0].packets,
+                has_qdisc ? 1 : LinkCounter::of(index_of("vm"), Point::Direction::kTx)->ring);
+      EXPECT_EQ(sink.lapses[0].guest.empty(), edition != kEdition);
+      await_audit();
+      ASSERT_GT(read(guest.get(), frame.data(), frame.size()), 0);
+      await_audit();
+      ASSERT_EQ(sink.lapses.size(), 2);
+      EXPECT_EQ(sink.lapses[1].packets, most_packets(1, frame.size()));
+      EXPECT_EQ(watcher->stats().trouble, "");
+    }
+  }
+}
+
+TEST_F(PortsTest, R802_NoneWaitInATapDeviceThatWasDownOrWhoseQdiscHasHadNone) {
+  for (const bool is_up : {false, true}) {
+    forget_all();
+    put_port();
+    OwnNetwork::run("ip tuntap add name vm mode tap && ip link set dev vm address fe:00:00:00:01:01");
+    if (!is_up) OwnNetwork::run("tc qdisc add dev vm root noqueue");
+    if (!is_up) drain();
+    const io::Descriptor guest = boot_on_tap_device("fe:00:00:00:01:01");
+    EXPECT_TRUE(logs_a_frame());
+    expect_no_lapse();
+  }
+}
+
+TEST_F(PortsTest, N5303_EachOfAPortsLapsesNamesItsGuest) {
+  const auto expect_lapses_of_guest = [&](bool has_others) {
+    drain();
+    ASSERT_FALSE(sink.lapses.empty());
+    for (const Lapse& lapse : std::exchange(sink.lapses, {}))
+      EXPECT_EQ(lapse.guest, (tap::Guest{{*parse_mac(kGuest)}, has_others}));
+  };
+  put_port(kGuest, "vm", "tx mac own");
+  boot(kGuest);
+  send(numbered_frame(1), {}, "vm");
+  expect_lapses_of_guest(false);
+  OwnNetwork::run("tc qdisc replace dev vm clsact && tc qdisc delete dev vm clsact");
+  stop();
+  expect_lapses_of_guest(true);
+  boot(kStranger);  // Q15
+  expect_lapses_of_guest(true);
+  expect_lapses_of_guest(true);
+}
+
+TEST_F(PortsTest, V407_APortThatLeavesOutItsGuestsNewAddressIsBlindUntilItsRowHasThat) {
+  boot(kGuest);
+  put_port(kGuest, "vm", "tx mac own");
   await_audit();
-  ASSERT_EQ(sink.lapses.size(), 1);
-  EXPECT_EQ(sink.lapses[0].packets, most_packets(1, frame.size()));
-  EXPECT_EQ(watcher->stats().trouble, "");
+  const Nanos before = io::monotonic_now();
+  take_address(kStranger);
+  await_audit();
+  EXPECT_TRUE(unwatched(1, Side::kIn, before, watcher->through()));
+  EXPECT_EQ(state_of(0), pb::PortStates::BLIND);
+  settings.mutable_ports(0)->add_macs(kStranger);
+  watcher->set_chain(settings);
+  EXPECT_EQ(state_of(0), pb::PortStates::WATCHED);
+  sink = {};
+  expect_no_lapse();
+}
+
+// A tagger, with one guest on a tap device.
+class SendingPortTest : public PortsTest {
+ protected:
+  void start_guest(const std::string& address, const std::string& host_mac = "") {
+    watcher.reset();
+    watcher = std::move(*Watcher::open(
+        {.role = tap::Role::kTagger, .node = "t", .ring_bytes = 1 << 20, .adds_clsact = true}));
+    guest = boot_on_tap_device(address);
+    settings.set_id(1);
+    settings.set_edition(kEdition);
+    settings.mutable_tagger()->set_node("t");
+    settings.mutable_tagger()->add_points("ports/guests:rx");
+    settings.mutable_exit()->add_points("ports/guests:tx back mac own");
+    pb::Port& port = *settings.add_ports();
+    port.set_set("guests");
+    port.set_interface("vm");
+    port.add_macs(kGuest);
+    port.set_host_mac(host_mac);
+    watcher->set_chain(settings);
+  }
+
+  bool logs_a_frame_from(const char* sender) {
+    Packet frame = numbered_frame(1);
+    std::ranges::copy(*parse_mac(sender), &frame[6]);
+    sink = {};
+    EXPECT_GT(::write(guest.get(), frame.data(), frame.size()), 0);
+    await_audit();
+    return !sink.got[0].empty();
+  }
+
+  io::Descriptor guest{-1};
+};
+
+TEST_F(SendingPortTest, V407_AnAddressThatTheRowLacksIsToldOf) {
+  start_guest("fe:00:00:00:01:01");
+  EXPECT_TRUE(logs_a_frame_from(kGuest));
+  EXPECT_THAT(sink.lapses, IsEmpty());
+  EXPECT_TRUE(logs_a_frame_from(kStranger));
+  EXPECT_EQ(state_of(0), pb::PortStates::BLIND);
+  ASSERT_FALSE(sink.lapses.empty());
+  EXPECT_EQ(sink.lapses[0].kind, Lapse::Kind::kMisaddressed);
+  EXPECT_EQ(sink.lapses[0].guest, tap::Guest{{*parse_mac(kStranger)}});
+  EXPECT_EQ(watcher->stats().trouble, "") << "a tenant must not fail the node's health check";
+}
+
+TEST_F(SendingPortTest, Q26_ASenderWhoseAddressDiffersInItsFirstByteIsNotShown) {
+  start_guest("fe:00:00:00:01:01");
+  EXPECT_FALSE(logs_a_frame_from("06:00:00:00:01:01"));
+  EXPECT_EQ(sink.unlogged(1), 1);
+  EXPECT_EQ(state_of(0), pb::PortStates::BLIND);
+}
+
+TEST_F(SendingPortTest, V405_NorAnyOtherSenderWhereOnlyTheHostsAddressIsKnown) {
+  start_guest("02:61:00:00:00:01", "02:61:00:00:00:01");
+  EXPECT_TRUE(logs_a_frame_from(kGuest));
+  EXPECT_FALSE(logs_a_frame_from(kStranger));
+  EXPECT_EQ(state_of(0), pb::PortStates::BLIND);
 }
 
 TEST_F(PortsTest, APortThatCameAndWentUnseenIsALapse) {
