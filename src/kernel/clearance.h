@@ -17,4 +17,6 @@ bool lacks_egress_chains();
 // To follow "no packet of the chain is held, since".
 std::string_view describe(Obstacle obstacle);
 
+std::string_view name_of(Overtaking way);  // For its counter.
+
 }  // namespace cw::kernel

@@ -240,8 +240,12 @@ void HoldQueues::remove_left_by(const Hooks::Owner& owner, Nanos lease, const Ho
   const Nanos limit = io::monotonic_now() + lease + 10 * kSecond;
   std::this_thread::sleep_for(std::chrono::nanoseconds(lease));
   for (const auto& [number, group] : left) {
-    while (std::ranges::any_of(group.devices, has_queue) && io::monotonic_now() < limit)
+    // A parking queue looks empty while a program has its only barrier, and frames may be about to join it.
+    constexpr int kCalmLooks = 3;
+    for (int calm_looks = 0; calm_looks < kCalmLooks && io::monotonic_now() < limit;) {
+      calm_looks = std::ranges::any_of(group.devices, has_queue) ? 0 : calm_looks + 1;
       std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
     for (const uint32_t program : group.programs) Hooks::remove_from_tcx(program);
     remove_group(number);
   }
@@ -336,10 +340,7 @@ Status HoldQueues::add(Direction direction) {
   Status status = add_spell_qdiscs(device, queue_limit(queue_number(sent, index)));
   if (status && takes_fences) status = attach(device, Direction::kRx, "on_fence");
   if (status) status = serve(device, device_of(queue_number(sent, index)));
-  if (status && !sent) {
-    status =
-        filter_for_queue(hub_, index).attach_redirecting(program_.function("is_for_queue"), device, index);
-  }
+  if (status && !sent) status = lead_to(device, index);
   if (status) queues_[static_cast<size_t>(direction)].push_back(device);
   return status;
 }
@@ -357,6 +358,7 @@ Status HoldQueues::add_parking(Direction direction) {
   if (!device) return device.error();
   Status status = add_parking_qdiscs(*device);
   if (status) status = serve(*device, device_of(number));
+  if (status && !sent) status = lead_to(*device, entrance_of(number));
   if (status) parking_[static_cast<size_t>(direction)].push_back(*device);
   return status;
 }
@@ -368,10 +370,13 @@ Result<int> HoldQueues::add_outlet(uint32_t queue) {
   Status status = add_no_qdisc(*device);
   if (status) status = attach(*device, Direction::kTx, "at_outlet");
   if (status) status = serve(*device, outlet_of(queue));
-  if (status)
-    status =
-        filter_for_queue(hub_, queue).attach_redirecting(program_.function("is_for_queue"), *device, queue);
+  if (status) status = lead_to(*device, queue);
   return status ? device : status.error();
+}
+
+Status HoldQueues::lead_to(int device, uint32_t class_id) const {
+  return filter_for_queue(hub_, class_id)
+      .attach_redirecting(program_.function("is_for_queue"), device, class_id);
 }
 
 Status HoldQueues::serve(int device, OwnDevice as) const {
@@ -381,8 +386,7 @@ Status HoldQueues::serve(int device, OwnDevice as) const {
               std::system_category().message(errno));
 }
 
-// Distributions have given that change to older kernels, so it sends a queue a frame and sees.
-Result<bool> HoldQueues::needs_mirred() const {
+Result<uint32_t> HoldQueues::run(const char* function) const {
   const std::array<uint8_t, 60> frame{};
   __sk_buff origin{};
   origin.ingress_ifindex = hub_;
@@ -392,8 +396,20 @@ Result<bool> HoldQueues::needs_mirred() const {
   run.data_size_in = frame.size();
   run.ctx_in = &origin;
   run.ctx_size_in = sizeof origin;
-  if (bpf_prog_test_run_opts(program_.function("try_first_queue"), &run) != 0 || run.retval == 0)
-    return fail(Code::kIo, "cannot try the tagger's hold device: {}", std::system_category().message(errno));
+  if (bpf_prog_test_run_opts(program_.function(function), &run) == 0) return run.retval;
+  return fail(Code::kIo, "cannot try the tagger's hold device: {}", std::system_category().message(errno));
+}
+
+bool HoldQueues::probe() const {
+  const Result<uint32_t> failures = run("try_ways");
+  return failures && *failures == 0;
+}
+
+// Distributions have given that change to older kernels, so it sends a queue a frame and sees.
+Result<bool> HoldQueues::needs_mirred() const {
+  const Result<uint32_t> is_sent = run("try_first_queue");
+  if (!is_sent) return is_sent.error();
+  if (*is_sent == 0) return fail(Code::kIo, "cannot send through the tagger's hold device");
 
   bool dropped = false;
   const Status asked = Netlink(RTM_GETLINK, 0, ifinfomsg{.ifi_index = queues_[0].front()})
@@ -436,9 +452,12 @@ bool HoldQueues::work() const {
   for (uint32_t index = 0; index < outlets_.size(); ++index) {
     if (!is_up(outlets_[index]) ||
         TcFilter{outlets_[index], Direction::kTx, 1, kSortingPriority}.program() == 0 ||
-        filter_for_queue(hub_, parking_number(false, index)).program() == 0)
+        filter_for_queue(hub_, parking_number(false, index)).program() == 0 ||
+        filter_for_queue(hub_, entrance_of(parking_number(false, index))).program() == 0)
       return false;
   }
+  const Result<Link> takes_fences = find_link(queues_[1].front());
+  if (!takes_fences || !std::ranges::equal(takes_fences->address, kFenceAddress.bytes)) return false;
   return std::ranges::all_of(parking_ | std::views::join, is_up) && is_up(hub_) && is_up(seed_cutter_) &&
          std::ranges::all_of(queues_[0], is_up) && std::ranges::all_of(queues_[1], is_up) &&
          std::ranges::all_of(prod_loop_, is_up) &&

@@ -39,6 +39,9 @@ class HoldQueues {
   // Whether Linux marks a frame that a program gives back at a tx hook as redirected, as it does from 6.4.
   bool marks_sent_frames() const { return !needs_mirred_; }
 
+  // Sends probes (programs/ways.h). False unless each idle parking queue has given its own back at once.
+  bool probe() const;
+
   // False if somebody has removed one of the devices or their filters, or set one down.
   bool work() const;
   bool are_in(const LinkNews& news) const;  // Only then may that have changed.
@@ -53,6 +56,8 @@ class HoldQueues {
   Result<int> add_outlet(uint32_t queue);
   Status attach(int device, Point::Direction direction, const char* function) const;
   Status serve(int device, OwnDevice as) const;
+  Status lead_to(int device, uint32_t class_id) const;  // From the hub.
+  Result<uint32_t> run(const char* function) const;     // On a blank frame.
   Result<bool> needs_mirred() const;
 
   Program program_;

@@ -23,7 +23,7 @@ Term term_for(const Selector::Net& net, bool back) {
       {word(0), word(8)}, {word(0) | past(net.bits), word(8) | past(net.bits - 64)}, Term::kAddress6, ends};
 }
 
-// Never empty. They have nothing for `handshake`.
+// Never empty.
 std::vector<Term> terms_for(const Selector& selector, bool back) {
   std::vector<Term> terms;
   if (const auto protocol = selector.protocol) terms.push_back({{0, *protocol}, {0, *protocol}});
@@ -33,6 +33,7 @@ std::vector<Term> terms_for(const Selector& selector, bool back) {
   for (const Selector::Net& net : selector.nets) terms.push_back(term_for(net, back));
   if (terms.empty()) terms.push_back({{}, {0, UINT8_MAX}});
   terms.back().outcome = selector.excepted ? Term::kExcepts : Term::kSelects;
+  terms.back().handshake = selector.handshake;
   return terms;
 }
 
@@ -44,9 +45,10 @@ std::optional<Terms> selector_terms(const pb::Chain& settings, Permissions allow
   bool has_plain = false;
   for (const std::string& text : settings.select()) {
     const Selector selector = *parse_selector(text);
-    if (selector.excepted && (selector.handshake || may_change_fit(allowed, selector))) continue;
     has_plain |= !selector.excepted;
     std::ranges::copy(terms_for(selector, back), std::back_inserter(all));
+    if (selector.excepted && (selector.handshake || may_change_fit(allowed, selector)))
+      all.back().outcome = Term::kMayExcept;
   }
   if (all.empty()) return std::nullopt;
   if (!has_plain) all.push_back(terms_for({}, back).front());

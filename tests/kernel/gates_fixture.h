@@ -13,6 +13,7 @@
 
 #include <csignal>
 #include <cstring>
+#include <filesystem>
 #include <fstream>
 
 #include "kernel/watcher.h"
@@ -47,6 +48,25 @@ inline bool starves_softirqs() {
   utsname system{};
   uname(&system);
   return strverscmp(system.release, "6.5") < 0;
+}
+
+// on_debian_kernel.sh makes that cgroup.
+inline bool is_emulated() { return access("/cgroups/heavy/cgroup.procs", W_OK) == 0; }
+
+// Before Linux 6.5, nothing is held at a veth's rx unless ksoftirqd is real-time. Returns false if that
+// matters, and this machine is not the tests' own to change.
+inline constexpr const char* kNeedsSoftirqd = "it needs Linux 6.5";
+inline bool set_softirqd(bool real_time) {
+  if (!starves_softirqs() || !is_emulated()) return !starves_softirqs() || !real_time;
+  for (const auto& process : std::filesystem::directory_iterator("/proc")) {
+    std::string name;
+    std::ifstream(process.path() / "comm") >> name;
+    const sched_param priority{real_time ? 1 : 0};
+    if (name.starts_with("ksoftirqd/"))
+      sched_setscheduler(std::stoi(process.path().filename()), real_time ? SCHED_FIFO : SCHED_OTHER,
+                         &priority);
+  }
+  return true;
 }
 
 // In generic mode, for as long as the result is kept.
@@ -101,6 +121,8 @@ class GatesTest : public InOwnNetwork, public testing::WithParamInterface<const 
     InOwnNetwork::SetUp();
     if (IsSkipped() || HasFailure()) return;
     if (access("/dev/net/tun", W_OK) != 0) GTEST_SKIP() << "it needs /dev/net/tun";
+    if (!set_softirqd(std::string_view(GetParam()).find(":rx") != std::string_view::npos))
+      GTEST_SKIP() << kNeedsSoftirqd;
     OwnNetwork::run(
         "ip link add name a up type veth peer name b && ip link set dev b address 02:00:00:00:00:09 up && "
         "ip address add 192.0.2.8/24 dev a && ip address add 192.0.2.9/24 dev b && "
@@ -114,7 +136,7 @@ class GatesTest : public InOwnNetwork, public testing::WithParamInterface<const 
 
   void TearDown() override {
     if (watcher && !is_harmed) {
-      EXPECT_EQ(stats().harms, 0);
+      EXPECT_EQ(stats().harms, 0) << testing::PrintToString(stats().overtakings);
     }
     if (child > 0) end_child();
     if (CPU_COUNT(&all_cpus) > 0) sched_setaffinity(0, sizeof all_cpus, &all_cpus);

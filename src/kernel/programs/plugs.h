@@ -1,6 +1,7 @@
 #pragma once
 
 #include "copy.h"
+#include "fences.h"
 #include "label.h"
 #include "match.h"
 
@@ -11,7 +12,6 @@ namespace cw::kernel {
 inline constexpr __u32 kFillerSize = 64;
 inline constexpr __u32 kMostPlugs = 80;
 inline constexpr __u16 kVlanType = 0x8100;
-inline constexpr __u16 kNobodysType = 0x88b5;  // For local experiments.
 
 // Puts a VLAN tag into the frame's bytes, and another outside them.
 CW_INLINE bool add_tags(__sk_buff* seed) {
@@ -77,6 +77,7 @@ struct Sowing {
   Queue* queue;
   OwnDevice device;  // An rx queue's junk goes in by the hub's filter for it, and so comes back to the hub.
   __u32 time;        // For which plugs are still to be made.
+  __u32 dearest;     // The size that they may have.
 };
 
 // A queue that drops its head says so.
@@ -98,7 +99,7 @@ static long sow_plug(__u32 index, Sowing* sowing) {
   if (sowing->time == 0) return 1;
   if (seed->len < kShortestFrame) {
     const __u32 size = (longest_plug(0) - seed->len) / 4;
-    if (size == kPlugSizes - 1 || sowing->time % plug_time(size + 1) != 0) {
+    if (size == sowing->dearest || sowing->time % plug_time(size + 1) != 0) {
       if (sow(index, sowing) != 0) return 1;
       sowing->time -= plug_time(size);
       sowing->queue->spent_at += plug_time(size);
@@ -116,7 +117,7 @@ extern "C" __attribute__((noinline)) int use_seed(__sk_buff* seed) {
   Queue* queue = queue_at(label.queue);
   if (queue == nullptr) return 0;
   put_label(seed, *state, {Label::kJunk, label.queue, static_cast<__u32>(queue->takes)});
-  Sowing sowing{seed, queue, is_for_tx(label.queue) ? device_of(label.queue) : kHubDevice, 0};
+  Sowing sowing{seed, queue, is_for_tx(label.queue) ? device_of(label.queue) : kHubDevice, 0, label.ticket};
   if (label.kind == Label::kFillerSeed) {
     // Each copy gets a buffer as large as the seed's own, and shares its pages. To trim the seed would move
     // those into its buffer. But the queue's size table might take a frame of BIG TCP for a plug.
@@ -139,6 +140,12 @@ static long shrink([[maybe_unused]] __u32 index, Shrinking* shrinking) {
   return !pop_tag(shrinking->seed, is_last ? kNobodysType : kVlanType) || is_last ? 1 : 0;
 }
 
+// For the tagger's own frames. Those for rx go in by the hub's filter for it. So an outlet gives one that
+// gets past its program back to the hub, and not to a tenant's interface.
+CW_INLINE bool send_to_parking(__sk_buff* frame, __u32 number) {
+  return send_copy(frame, is_for_tx(number) ? device_of(number) : kHubDevice);
+}
+
 // Turns a seed into a parking queue's plug. It keeps no tag, which the queue would put into its bytes, and
 // is not merged, since the queue might drop that unseen.
 extern "C" __attribute__((noinline)) int use_barrier_seed(__sk_buff* seed) {
@@ -150,9 +157,10 @@ extern "C" __attribute__((noinline)) int use_barrier_seed(__sk_buff* seed) {
   if (seed->len >= kShortestFrame || call(BPF_FUNC_skb_vlan_pop, seed) != 0) return 0;
   label.kind = Label::kBarrier;
   label.merged = 0;
+  label.interface = read_clock();
   put_label(seed, *state, label);
   seed->priority = 0;
-  if (send_copy(seed, device_of(label.queue))) ++state->cpus[this_cpu() % kMaxCpus].barriers;
+  if (send_to_parking(seed, label.queue)) ++state->cpus[this_cpu() % kMaxCpus].barriers;
   return 0;
 }
 

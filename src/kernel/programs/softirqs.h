@@ -24,13 +24,31 @@ CW_INLINE __u64 runqueue_of(const KernelFields& at) {
   return field(field(current_task(), at.task_fair_queue), at.fair_queue_owner);
 }
 
+// This CPU's thread, which it keeps. 0 if it cannot be found.
+CW_INLINE __u64 softirqd_of(const KernelFields& at, Cpu& cpu) {
+  if (cpu.softirqd == 0) cpu.softirqd = read<__u64>(runqueue_of(at) + at.softirqd);
+  return cpu.softirqd;
+}
+
+// Whether ksoftirqd runs ahead of the usual tasks on this CPU, and of the one that runs now.
+extern "C" __attribute__((noinline)) int has_prompt_softirqs() {
+  constexpr int kLeastUsualPriority = 100;
+  HoldState* state = hold_state();
+  if (state == nullptr || !state->fields.starves_softirqs()) return 1;
+  const KernelFields& at = state->fields;
+  const __u64 thread = softirqd_of(at, state->cpus[this_cpu() % kMaxCpus]);
+  const auto priority = field<int>(thread, at.task_priority);
+  if (thread == 0 || priority >= kLeastUsualPriority) return 0;
+  return thread == current_task() || priority < field<int>(current_task(), at.task_priority) ? 1 : 0;
+}
+
 // Whether ksoftirqd could have to wait long. The task that keeps it waiting need not be the one that runs
 // now, so this weighs all the tasks and cgroups that want the CPU.
 extern "C" __attribute__((noinline)) int outranks_softirqs() {
   constexpr int kUsualPriority = 120;
   constexpr __u64 kUsualWeight = 1 << 20;
   const HoldState* state = hold_state();
-  if (state == nullptr || !state->fields.starves_softirqs()) return 0;
+  if (state == nullptr || has_prompt_softirqs() != 0) return 0;
   const KernelFields& at = state->fields;
   if (field<int>(current_task(), at.task_priority) < kUsualPriority) return 1;
   const __u64 runqueue = runqueue_of(at);
@@ -39,17 +57,19 @@ extern "C" __attribute__((noinline)) int outranks_softirqs() {
              : 0;
 }
 
-// Whether ksoftirqd wants this CPU, and does not have it or is about to lose it. Each CPU keeps its thread.
+// Whether ksoftirqd wants this CPU, and does not have it or is about to lose it.
 CW_INLINE bool is_softirqd_waiting(const KernelFields& at, Cpu& cpu) {
-  if (cpu.softirqd == 0) cpu.softirqd = read<__u64>(runqueue_of(at) + at.softirqd);
-  if (cpu.softirqd == 0 || field<__u32>(cpu.softirqd, at.task_state) != 0) return false;
+  if (softirqd_of(at, cpu) == 0 || field<__u32>(cpu.softirqd, at.task_state) != 0) return false;
   return cpu.softirqd != current_task() || (read<__u64>(cpu.softirqd + at.task_flags) & at.must_yield) != 0;
+}
+
+CW_INLINE bool has_frames_to_receive(const KernelFields& at, __u64 runqueue) {
+  return read<__u64>(runqueue + at.to_receive) != runqueue + at.to_receive;
 }
 
 CW_INLINE bool has_network_work(const KernelFields& at) {
   const __u64 runqueue = runqueue_of(at);
-  return read<__u64>(runqueue + at.to_receive) != runqueue + at.to_receive ||
-         read<__u64>(runqueue + at.to_send) != 0;
+  return has_frames_to_receive(at, runqueue) || read<__u64>(runqueue + at.to_send) != 0;
 }
 
 // Sees to it that this CPU has a prod, if the frame has left a queue or ksoftirqd waits. It overwrites the

@@ -26,9 +26,11 @@ struct Trial {
   __u32 vlan;
   __u32 is_ipv4;
   __u32 is_fragment;
-  __u32 misfits;   // Of the terms of the selector that is being tried.
-  __u32 outcomes;  // Of the selectors that fit.
-  __u32 unused;
+  __u32 misfits;    // Of the terms of the selector that is being tried.
+  __u32 outcomes;   // Of the selectors that fit,
+  __u32 sure;       // and of those that do so even if it is no handshake.
+  __u32 transport;  // Where that header begins,
+  __u32 stated;     // and the length from there on.
 };
 
 }  // namespace cw::kernel
@@ -80,7 +82,9 @@ extern "C" __attribute__((noinline)) int begin_trial(__sk_buff* frame) {
     trial->ports[0] = trial->ports[1] = 0;
   trial->is_ipv4 = type == 0x0800;
   trial->vlan = tags.vlan;
-  trial->misfits = trial->outcomes = 0;
+  trial->transport = ip + header;
+  trial->stated = stated;
+  trial->misfits = trial->outcomes = trial->sure = 0;
   return 1;
 }
 
@@ -108,9 +112,21 @@ static long try_term(__u32 number, const Terms** terms) {
   const Term& term = (*terms)->terms[index];
   if (!fits(term, *trial, 0) && !fits(term, *trial, 1)) trial->misfits = 1;
   if (term.outcome == Term::kNone) return 0;
-  if (trial->misfits == 0) trial->outcomes |= term.outcome;
+  if (trial->misfits == 0) {
+    trial->outcomes |= term.outcome;
+    if (term.handshake == 0) trial->sure |= term.outcome;
+  }
   trial->misfits = 0;
   return 0;
+}
+
+// Sets last_trial(), and returns the terms. Null if there are none, or they cannot be tried on this frame.
+CW_INLINE const Terms* try_terms(__sk_buff* frame, __u32 slot, __u32 back) {
+  const Terms* terms = look_up<Terms>(&selectors, TermsKey{slot, back});
+  if (terms == nullptr || begin_trial(frame) == 0) return nullptr;
+  const Terms* tried = terms;
+  call(BPF_FUNC_loop, terms->count, try_term, &tried, 0);
+  return terms;
 }
 
 enum Use : int { kAlways, kWhileRoom, kNever };
@@ -119,13 +135,26 @@ enum Use : int { kAlways, kWhileRoom, kNever };
 //
 // The kernel checks a global function once.
 extern "C" __attribute__((noinline)) int use_of(__sk_buff* frame, __u32 slot, __u32 back) {
-  const Terms* terms = look_up<Terms>(&selectors, TermsKey{slot, back});
+  const Terms* terms = try_terms(frame, slot, back);
   const Trial* trial = last_trial();
-  if (terms == nullptr || trial == nullptr || begin_trial(frame) == 0) return kAlways;
-  const bool while_room = terms->copies_while_room != 0;
-  call(BPF_FUNC_loop, terms->count, try_term, &terms, 0);
-  if (current(trial->outcomes) == Term::kSelects) return kAlways;
-  return !while_room ? kNever : current(trial->is_fragment) != 0 ? kAlways : kWhileRoom;
+  if (terms == nullptr || trial == nullptr) return kAlways;
+  if ((current(trial->outcomes) & ~Term::kMayExcept) == Term::kSelects) return kAlways;
+  return terms->copies_while_room == 0 ? kNever : current(trial->is_fragment) != 0 ? kAlways : kWhileRoom;
+}
+
+// As Traits has it.
+CW_INLINE bool is_handshake(__sk_buff* frame, const Trial& trial) {
+  constexpr __u8 kFinOrReset = 1 | 4;
+  __u8 length_and_flags[2];
+  return trial.protocol == 6 && trial.is_fragment == 0 &&
+         load(frame, trial.transport + 12, length_and_flags) &&
+         (length_and_flags[0] >> 4) * 4U == trial.stated && (length_and_flags[1] & kFinOrReset) == 0;
+}
+
+// Whether a tagger's log will have the frame. An unusual one is taken to be selected.
+CW_INLINE bool is_selected(__sk_buff* frame, __u32 slot, __u32 back) {
+  const Trial* trial = try_terms(frame, slot, back) != nullptr ? last_trial() : nullptr;
+  return trial == nullptr || (is_handshake(frame, *trial) ? trial->outcomes : trial->sure) == Term::kSelects;
 }
 
 }  // namespace cw::kernel

@@ -10,14 +10,16 @@ struct Term {
   enum Field : __u8 { kProtocol, kVlan, kPort, kAddress4, kAddress6 };
   enum Ends : __u8 { kSource = 1, kDestination = 2 };
   // What follows if this is its selector's last term, and all of those have fitted.
-  enum Outcome : __u8 { kNone, kSelects, kExcepts };
+  // kMayExcept keeps the frame out of a tagger's log, but no tap's ring.
+  enum Outcome : __u8 { kNone, kSelects, kExcepts, kMayExcept = 4 };
 
   __u64 least[2] = {};
   __u64 most[2] = {};
   Field field = kProtocol;
   __u8 ends = kSource | kDestination;  // Of which one must fit.
   Outcome outcome = kNone;
-  __u8 unused[5] = {};
+  __u8 handshake = 0;  // Its selector has that word too, which only a tagger's gate heeds.
+  __u8 unused[4] = {};
 };
 
 struct TermsKey {

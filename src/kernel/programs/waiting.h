@@ -13,6 +13,9 @@ namespace cw::kernel {
 inline constexpr __u64 kLongestSpin = 90'000;
 inline constexpr __u64 kTimeOverSpin = 10;
 
+// A parking queue gives up what it awaits once that is so late, and the queue has been running meanwhile.
+inline constexpr __u64 kLongestWait = 1'000'000'000;
+
 CW_INLINE __u64 later(__u64 one, __u64 other) { return one > other ? one : other; }
 
 // For counts that wrap around.
