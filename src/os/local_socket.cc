@@ -26,11 +26,12 @@ bool at_path(int (*call)(int, const sockaddr*, socklen_t), int socket, const std
   sockaddr_un address{.sun_family = AF_UNIX};
   fmt::format_to_n(address.sun_path, sizeof address.sun_path - 1, "/proc/self/fd/{}/{}", folder.get(),
                    path.filename().string());
-  return call(socket, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+  return TEMP_FAILURE_RETRY(call(socket, reinterpret_cast<const sockaddr*>(&address), sizeof address)) == 0;
 }
 
 }  // namespace
 
+// With a timeout, Linux ends a call with EINTR whenever the process is stopped and continued.
 LocalSocket::LocalSocket(int fd) : fd_(fd) {
   const timeval patience{.tv_sec = kPatience / kSecond};
   for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO})
@@ -51,7 +52,7 @@ std::optional<LocalSocket> LocalSocket::connect(const std::filesystem::path& pat
 }
 
 std::optional<LocalSocket> LocalSocket::accept() const {
-  LocalSocket accepted(accept4(fd(), nullptr, nullptr, SOCK_CLOEXEC));
+  LocalSocket accepted(static_cast<int>(TEMP_FAILURE_RETRY(accept4(fd(), nullptr, nullptr, SOCK_CLOEXEC))));
   if (accepted.fd() < 0) return std::nullopt;
   return accepted;
 }
@@ -62,10 +63,11 @@ bool LocalSocket::send(std::string_view bytes, int descriptor) const {
   *rights = {CMSG_LEN(sizeof descriptor), SOL_SOCKET, SCM_RIGHTS};
   std::memcpy(CMSG_DATA(rights), &descriptor, sizeof descriptor);
   if (descriptor < 0) header.message.msg_controllen = 0;
-  if (header.size != bytes.size() || sendmsg(fd(), &header.message, MSG_NOSIGNAL) != sizeof header.size)
+  if (header.size != bytes.size() ||
+      TEMP_FAILURE_RETRY(sendmsg(fd(), &header.message, MSG_NOSIGNAL)) != sizeof header.size)
     return false;
   while (!bytes.empty()) {
-    const ssize_t sent = ::send(fd(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    const ssize_t sent = TEMP_FAILURE_RETRY(::send(fd(), bytes.data(), bytes.size(), MSG_NOSIGNAL));
     if (sent <= 0) return false;
     bytes.remove_prefix(sent);
   }
@@ -74,14 +76,15 @@ bool LocalSocket::send(std::string_view bytes, int descriptor) const {
 
 std::optional<LocalSocket::Message> LocalSocket::receive() const {
   Header header;
-  if (recvmsg(fd(), &header.message, MSG_WAITALL | MSG_CMSG_CLOEXEC) != sizeof header.size)
+  if (TEMP_FAILURE_RETRY(recvmsg(fd(), &header.message, MSG_WAITALL | MSG_CMSG_CLOEXEC)) !=
+      sizeof header.size)
     return std::nullopt;
   int descriptor = -1;
   if (const cmsghdr* rights = CMSG_FIRSTHDR(&header.message))
     std::memcpy(&descriptor, CMSG_DATA(rights), sizeof descriptor);
   Message message{std::string(header.size, 0), Descriptor(descriptor)};
   for (size_t had = 0; had < header.size;) {
-    const ssize_t got = recv(fd(), &message.bytes[had], header.size - had, 0);
+    const ssize_t got = TEMP_FAILURE_RETRY(recv(fd(), &message.bytes[had], header.size - had, 0));
     if (got <= 0) return std::nullopt;
     had += got;
   }

@@ -50,9 +50,12 @@ bool hand_over(io::LocalSocket listener, TapPump& pump, Edition edition) {
     out.varint(attachment.program);
     if (!successor->send(bytes, attachment.in_tcx.get())) return false;
   }
-  // Many hooks take long to replace.
-  return successor->send("") && io::wait_readable(std::array{successor->fd()}, deadline) != 0 &&
-         successor->receive() && successor->send(rehearsal::in_edition(edition, pump.save_logs()));
+  if (!successor->send("")) return false;
+  // Many hooks take long to replace, and a signal ends one wait.
+  while (io::wait_readable(std::array{successor->fd()}, deadline) == 0) {
+    if (io::monotonic_now() >= deadline) return false;
+  }
+  return successor->receive() && successor->send(rehearsal::in_edition(edition, pump.save_logs()));
 }
 
 std::vector<Attachment> ask_for_attachments(const io::LocalSocket& predecessor) {

@@ -1,7 +1,11 @@
 #include <fcntl.h>
 #include <fmt/ranges.h>
+#include <linux/filter.h>
 #include <linux/if_tun.h>
+#include <linux/seccomp.h>
 #include <sys/ioctl.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 
 #include "kernel/netlink.h"
 #include "kernel/udev.h"
@@ -854,6 +858,21 @@ TEST_F(PortsTest, N5306_AReloadIsNoGapInTheNews) {
   settings.clear_ports_unconfirmed();
   put_port(kGuest, "next");  // It comes with the cluster's first answer.
   EXPECT_EQ(state_of(1), pb::PortStates::ABSENT);
+}
+
+// As a kernel with tickless CPUs does. The filter is only that thread's, and its children's.
+TEST_F(PortsTest, Q14_AReloadGoesOnWhereMembarrierIsRefused) {
+  boot(kGuest);
+  put_port();
+  std::jthread([&] {
+    std::array<sock_filter, 4> rules{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_membarrier, 0, 1),
+                                      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EINVAL),
+                                      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+    const sock_fprog filter{rules.size(), rules.data()};
+    ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter), 0);
+    EXPECT_THAT(reload(), testing::ElementsAre(1));
+  }).join();
 }
 
 TEST_F(PortsTest, N5306_ButWhatThePredecessorHadFoundIsSearchedFor) {
