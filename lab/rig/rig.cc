@@ -28,7 +28,7 @@ Rig::Chain::Chain(sim::World& world, const Settings& given, ChainId id)
   }
 }
 
-Rig::Rig(const Settings& settings, const std::vector<Settings>& neighbours) : world_(settings.seed) {
+Rig::Rig(const Settings& settings, const std::vector<Settings>& neighbours) : world_(settings.seed), edition_(settings.edition) {
   chains_.emplace_back(world_, settings, 1);
   for (const Settings& neighbour : neighbours) chains_.emplace_back(world_, neighbour, chains_.size() + 1);
   for (Chain& chain : chains_) {
@@ -71,7 +71,7 @@ void Rig::pass_on(sim::Process& process, const SimTap::Sent& sent) {
 
 sim::Process& Rig::add_verifier(const std::string& address, bool second) {
   return world_.add(address, [=, this](sim::Process& process) {
-    auto program = std::make_shared<SimVerifier>(process, ledger_, spills);
+    auto program = std::make_shared<SimVerifier>(process, ledger_, spills, edition_);
     for (const Chain& chain : chains_) {
       if (chain.moved == second) program->assign(chain.record, second ? 2 : 1);
     }

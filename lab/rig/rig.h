@@ -79,6 +79,7 @@ class Rig {
 
   MemoryLedger ledger_;
   sim::World world_;
+  Edition edition_;
   std::deque<Chain> chains_;  // By id, from 1.
   sim::Process* verifier_ = nullptr;
   sim::Process* second_verifier_ = nullptr;

@@ -59,8 +59,10 @@ static verify::SpillThreads::Options spilling_always(Runtime& runtime) {
   return {.pool = {2, run}, .backlog = 0};
 }
 
-SimVerifier::SimVerifier(Runtime& runtime, MemoryLedger& ledger, bool spills)
+SimVerifier::SimVerifier(Runtime& runtime, MemoryLedger& ledger, bool spills, Edition edition)
     : sink(runtime, ledger),
-      service(runtime, sink, {}, spills ? spilling_always(runtime) : verify::SpillThreads::Options()) {}
+      service(runtime, sink, {}, spills ? spilling_always(runtime) : verify::SpillThreads::Options()) {
+  if (edition == runtime.editions().own) runtime.enter_own_edition();
+}
 
 }  // namespace cw::lab

@@ -22,7 +22,7 @@ void record_change(pb::ChainRecord& record, pb::Chain& changed, Nanos wall);
 
 struct SimVerifier {
   // One that `spills` does so at any load.
-  SimVerifier(Runtime& runtime, MemoryLedger& ledger, bool spills = false);
+  SimVerifier(Runtime& runtime, MemoryLedger& ledger, bool spills = false, Edition edition = kEdition);
 
   void assign(const pb::ChainRecord& record, uint64_t assignment = 1) {
     service.assign(record.chain(), 1, assignment,

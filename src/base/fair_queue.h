@@ -19,14 +19,8 @@ class FairQueue {
  public:
   bool empty() const { return turns_.empty(); }
 
-  void push(const Who& who, Item item) {
-    Lane& lane = lanes_[who];
-    if (lane.items.empty()) {
-      lane.had = std::max(lane.had, level_);
-      turns_.emplace(lane.had, who);
-    }
-    lane.items.push_back(std::move(item));
-  }
+  void push(const Who& who, Item item) { join(who).push_back(std::move(item)); }
+  void put_back(const Who& who, Item item) { join(who).push_front(std::move(item)); }  // Ahead of their others.
 
   // Needs a queue that is not empty. Charge for each item before taking the next.
   std::pair<Who, Item> pop() {
@@ -78,6 +72,15 @@ class FairQueue {
     int64_t had = 0;
   };
 
+  std::deque<Item>& join(const Who& who) {
+    Lane& lane = lanes_[who];
+    if (lane.items.empty()) {
+      lane.had = std::max(lane.had, level_);
+      turns_.emplace(lane.had, who);
+    }
+    return lane.items;
+  }
+
   std::map<Who, Lane> lanes_;
   std::set<std::pair<int64_t, Who>> turns_;  // The lanes that have items, by what they have had.
   int64_t level_ = 0;                        // What the last one served had had.
@@ -95,6 +98,11 @@ class NestedFairQueue {
   void push(const Group& group, const Member& member, Item item) {
     groups_.push(group, {});
     members_[group].push(member, std::move(item));
+  }
+
+  void put_back(const Group& group, const Member& member, Item item) {
+    groups_.push(group, {});
+    members_[group].put_back(member, std::move(item));
   }
 
   std::optional<Taken> pop_first(const auto& group_may_go) {

@@ -6,15 +6,16 @@
 
 namespace cw::decide {
 
-void Floods::count(const Half& half, bool is_sequel) {
-  const Sort sort{half.hop, half.extra, half.seen.source, half.clue, half.clue_hop, half.lone, is_sequel};
-  auto& [all, packets] = counts_.try_emplace(sort, half).first->second;
+void Floods::count(const Half& half, bool is_sequel, uint32_t packets, std::optional<uint64_t> way) {
+  const Sort sort{half.hop, half.extra, half.seen.source, half.clue, half.clue_hop, half.lone, is_sequel,
+                  half.was_lost && half.clue == Half::kNoClue, way};
+  auto& [all, counted] = counts_.try_emplace(sort, half).first->second;
   all.seen.lo = std::min(all.seen.lo, half.seen.lo);
   all.seen.hi = std::max(all.seen.hi, half.seen.hi);
   all.from = std::min(all.from, half.from);
   all.to = std::max(all.to, half.to);
   all.may_be_late |= half.may_be_late;
-  ++packets;
+  counted += packets;
 }
 
 void Floods::tell(const Readings& readings, Output& out) {
@@ -23,6 +24,8 @@ void Floods::tell(const Readings& readings, Output& out) {
     finding.beside.reset();
     finding.sure = finding.named = false;
     finding.counted = count.packets;
+    finding.envelope = sort.way;
+    finding.is_likely_late = sort.was_lost;
     (sort.is_sequel ? out.sequels : out.findings).push_back(std::move(finding));
   }
 }

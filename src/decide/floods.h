@@ -18,7 +18,9 @@ class Floods {
   bool is_one_of_many(const Half& half) { return ++seen_[{half.hop, half.extra}] > kNamed; }
 
   // It must have no other half that is yet to be told, unless that will be a sequel.
-  void count(const Half& half, bool is_sequel);
+  void count(const Half& half, bool is_sequel) { count(half, is_sequel, 1, std::nullopt); }
+  // So many like it. With a `way`, all have those bits of Rules::way.
+  void count(const Half& half, bool is_sequel, uint32_t packets, std::optional<uint64_t> way);
 
   bool empty() const { return counts_.empty(); }
   void tell(const Readings& readings, Output& out);
@@ -34,6 +36,8 @@ class Floods {
     int clue_hop = 0;
     bool lone = false;
     bool is_sequel = false;
+    bool was_lost = false;
+    std::optional<uint64_t> way;
 
     auto operator<=>(const Sort&) const = default;
   };

@@ -33,6 +33,12 @@ std::pair<size_t, size_t> Recall::excess(size_t most) const {
   return {unindexed, all - unindexed};
 }
 
+Nanos Recall::last_of_oldest(size_t most) const {
+  const auto [unindexed, indexed] = excess(most);
+  return std::max(unindexed > 0 ? unindexed_[unindexed - 1].time : kLongAgo,
+                  indexed > 0 ? items_[indexed - 1].time : kLongAgo);
+}
+
 Recall Recall::newest(size_t most) const {
   const auto [unindexed, indexed] = excess(most);
   Recall copy;

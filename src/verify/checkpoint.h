@@ -153,6 +153,7 @@ struct LooseFinding {
   Nanos from = 0;
   Nanos to = 0;
   bool may_be_flooded = false;  // As recover::Addressing says. It is in no checkpoint.
+  bool is_stray = false;        // It waits only for its name, and holds no block. Nor is this.
 
   bool operator==(const LooseFinding&) const = default;
 };

@@ -341,7 +341,7 @@ void CoarseVerifier::add(size_t index, const tap::Lapse& lapse, Nanos offset, Na
     case kDoubt:
       return add_unlogged(source, time, lapse.packets);
     case kRemoved:
-      if (source.id.point == 0) end_path(time.lo);
+      if (source.id.point == 0) return end_entries(time.lo);
       [[fallthrough]];
     case kUnwatched:
       return add_gap(source, time);
@@ -359,6 +359,14 @@ void CoarseVerifier::write_off(size_t index, Nanos from, Nanos until) {
 
 void CoarseVerifier::end_path(Nanos time) {
   for (Hop& hop : hops_) add_gap(hop, {time, kForever / 2});
+}
+
+// The later taps still watch, so what entered before then is owed as ever.
+void CoarseVerifier::end_entries(Nanos time) {
+  for (Hop& hop : hops_) {
+    hop.drops.add(time, kForever / 2, Allowances::kAny);
+    excuse_entries(hop, {time, kForever / 2}, Allowances::kAny);
+  }
 }
 
 // If no log goes on from the checkpoint, none has a deed that was told.

@@ -190,6 +190,7 @@ class CoarseVerifier {
   void add_unlogged(const Source& source, Time time, uint64_t packets);
   void add_gap(const Source& source, Time time);
   void add_gap(Hop& hop, Time time) const;
+  void end_entries(Nanos time);
   void follow_saved();
   void follow_function(size_t index, const decide::Core* core, uint32_t key);
   size_t step();

@@ -1,6 +1,7 @@
 #include "verify/notes.h"
 
 #include <algorithm>
+#include <cassert>
 #include <utility>
 
 #include "base/permissions.h"
@@ -41,6 +42,13 @@ Enum read_enum(Reader& in, Enum last) {
 }
 
 }  // namespace
+
+void read_as_late(Finding& injection) {
+  assert(injection.kind == Kind::kInject && injection.packets == 0);
+  injection.kind = Kind::kDrop;
+  std::erase(injection.others, Alternative{Kind::kDrop, injection.where});
+  injection.others.insert(injection.others.begin(), {Kind::kInject, injection.where});
+}
 
 void write_finding(Writer& out, const Finding& finding) {
   out.fixed(static_cast<uint8_t>(finding.kind), 1);

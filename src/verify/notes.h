@@ -10,6 +10,9 @@ namespace cw::verify {
 void write_finding(Writer& out, const Finding& finding);
 Finding read_finding(Reader& in);
 
+// Makes an injection more of a drop that has been told, and lists `inject` among its other readings.
+void read_as_late(Finding& injection);
+
 // What the evidence has shown about the packets of one block, or about some strays.
 class Notes {
  public:

@@ -54,6 +54,8 @@ void OwnedChain::give_up_memory() {
   // Only a checkpoint keeps what it has found and not yet told, so it is counted again when its step ends.
   if (away()) return count_memory(0, false);
   if (!feeds_.all_give(host_.runtime.now())) return set_aside();
+  // A count numbers its strays within a log, and a new chain's mark has its first in a step or two.
+  if (list_->mark().log == 0 && !list_->skipping()) return count_memory(0, false);
   give_up_backlog("has more than its tenant's share of memory");
 }
 
@@ -81,15 +83,17 @@ void OwnedChain::watch_backlog(Nanos now) {
 
 void OwnedChain::give_up_backlog(std::string_view why) {
   if (!verifier_) return;
+  // A count needs sure clocks. Until they are compared, the taps keep the backlog.
+  if (!recall_clocks() || !clocks_recalled_) return set_aside();
   const Nanos now = host_.runtime.now();
   ++host_.counters.backlogs_skipped;
   set_aside();
   const recover::Span span = link_feeds();
-  // A count needs sure clocks, and to know what has been told. It goes on to the end of a path, so a second
+  // It must also know what has been told. It goes on to the end of a path, so a second
   // would find nothing.
   const bool has_counted_end =
       next_path_ && std::exchange(end_counted_version_, linked_->version()) == linked_->version();
-  if (has_counted_end || !clocks_recalled_ || list_->skipping() || list_->mark().log == 0 ||
+  if (has_counted_end || list_->skipping() || list_->mark().log == 0 ||
       !CoarseVerifier::can_follow(span, list_->checkpoint())) {
     spdlog::warn("chain {} {}, so its backlog is left unverifiable", settings_.id(), why);
     list_->skip();

@@ -26,8 +26,9 @@ void VerdictCounts::add(const VerdictCounts& other) {
   std::ranges::transform(found_packets, other.found_packets, found_packets.begin(), std::plus());
 }
 
-Step Step::of(ChainVerifier& verifier, const Runtime& clock, Nanos longest, bool is_checkpoint_due) {
+Step Step::of(ChainVerifier& verifier, const Runtime& clock, Nanos longest, bool is_checkpoint_due, Edition edition) {
   const Nanos end = clock.now() + longest;
+  verifier.set_edition(edition);
   Step step{verifier.advance(Outbox::kBatchBytes, [&] { return clock.now() >= end; })};
   for (const Verdict& verdict : step.verdicts) {
     step.bytes += bytes_at_most(verdict);

@@ -10,6 +10,10 @@ namespace {
 constexpr Nanos kOneWithFindings = 250 * kMillisecond;
 constexpr Nanos kOneRecord = 500 * kMillisecond;
 
+// A finding about a stream reaches back to the stream's start. While such findings keep coming one always waits
+// here, so it may keep the chain incomplete only for as long as one about a lone packet does.
+constexpr Nanos kLongestFinding = decide::kStallLimit + decide::kTick;
+
 // Past this a checkpoint sums the rest: the findings, and the doubts of each reason and place.
 constexpr size_t kMostSaved = 16;
 
@@ -27,10 +31,11 @@ Nanos Strays::wall_error(Nanos time) const {
 }
 
 Notes& Strays::of(Key key, Nanos from, Nanos to) {
+  const Nanos holds_from = key.sort == Sort::kFindings ? std::max(from, to - kLongestFinding) : from;
   auto found = waiting_.find(key);
   if (found == waiting_.end()) found = waiting_.emplace(std::move(key), Waiting());
   auto& [stray, oldest] = found->second;
-  oldest = std::min(oldest, std::max(from, called_complete_));
+  oldest = std::min(oldest, std::max(holds_from, called_complete_));
   stray.first = std::min(stray.first, from + wall_offset_ - wall_error(from));
   stray.last = std::max(stray.last, std::max(to + wall_error(to), called_complete_) + wall_offset_);
   return stray.notes;

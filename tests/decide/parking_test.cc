@@ -104,7 +104,7 @@ class ShedWitness : public testing::Test {
   ShedLogs logs{2, 2, {{kSecond, 6 * kSecond}}};
 };
 
-TEST_F(ShedWitness, N7050_ItsPacketsLeaveTheLaterLinksRoom) {
+TEST_F(ShedWitness, N7050_Q12_ItsPacketsLeaveTheLaterLinksRoom) {
   logs = {2, 1, {{kSecond, 6 * kSecond}}};
   std::set<Nanos> dropped;
   for (Nanos time = 4 * kSecond + 45 * kMillisecond; time < 5 * kSecond; time += 2 * kTick) {
@@ -114,7 +114,9 @@ TEST_F(ShedWitness, N7050_ItsPacketsLeaveTheLaterLinksRoom) {
   send_all_but(dropped);
   EXPECT_THAT(logs.decide({.inside = 10'000}, kEnd).deeds,
               ElementsAre(Pair(Pair(Kind::kDrop, kLink + 2), 10)));
-  EXPECT_THAT(logs.decide({.inside = 10'000, .many = kPlain.many}, kEnd).deeds, IsEmpty());
+  // Q12: so they do where nothing is parked, as on a link to several instances.
+  EXPECT_THAT(logs.decide({.inside = 10'000, .many = kPlain.many}, kEnd).deeds,
+              ElementsAre(Pair(Pair(Kind::kDrop, kLink + 2), 10)));
 }
 
 TEST_F(ShedWitness, ItsPacketsHoldUpNoVerdictAndTakeLittleMemory) {

@@ -176,7 +176,10 @@ TEST(Floods, N7400_APacketThatIsLateAtSeveralHopsMayBeLateAtEach) {
     }
   }
   const Outcome outcome = s.play();
-  ASSERT_GT(outcome.shown(Kind::kInject), 1000);
+  size_t extra = 0;
+  for (const Finding& finding : outcome.got.shown())
+    extra += finding.kind == Kind::kInject ? std::max(finding.counted, 1U) : 0;
+  ASSERT_GT(extra, 1000);
   const auto omits_the_drop = [](const Finding& finding) {
     const Finding::Other drop{Kind::kDrop, finding.hop, finding.hop};
     return finding.kind != Kind::kDrop && std::ranges::count(finding.others, drop) == 0;

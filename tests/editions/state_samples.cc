@@ -144,7 +144,9 @@ std::string sample_fields(Edition edition) {
 }
 
 std::string sample_checkpoints(Edition edition) {
-  lab::Rig rig(tampered_chain());
+  lab::Rig::Settings settings = tampered_chain();
+  settings.edition = std::min(edition, kEdition);
+  lab::Rig rig(settings);
   std::string text;
   for (int step = 0; step < 6; ++step) {
     if (step == 3) rig.change_key(kMillisecond);

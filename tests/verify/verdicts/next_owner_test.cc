@@ -41,8 +41,8 @@ TEST_P(NextOwner, AReplayOfAPacketThatCameLateIsTold) {
 // One that the next owner has not heard of may as well be forged, so it is shown as a sequel.
 TEST_P(NextOwner, MoreLatePacketsThanACheckpointListsAreEachCountedOnce) {
   PlayedChain::Counts found = findings(6000, {12 * kSecond});
-  EXPECT_LE(found["sequel inject dpi>exit"], 6000);
-  found.erase("sequel inject dpi>exit");
+  EXPECT_LE(found["sequel drop dpi>exit"], 6000);
+  found.erase("sequel drop dpi>exit");
   EXPECT_THAT(found, ElementsAre(Pair("drop dpi>exit", 6000)));
 }
 

@@ -175,5 +175,36 @@ TEST_F(LinkAlone, ATenantsQuestionDoesNotWaitBehindAnothersThousands) {
   EXPECT_TRUE(rig_.world().run_until([&] { return flood.answers == 5000; }, kSecond));
 }
 
+// The exit can send 500 kbit/s. One tenant asks for far more runs than that carries.
+TEST_F(LinkAlone, V1105_ATenantsFetchesHoldBackNoNews) {
+  constexpr Nanos kForAByte = 16 * kMicrosecond;
+  rig_.run_traffic(10 * kSecond);
+  Counter greedy("zeta");
+  const auto shared = link("one:1");
+  shared->subscribe(greedy.feed);
+  Nanos oldest = 0;
+  const auto poll_for = [&](Nanos time) {
+    for (; time > 0; time -= 250 * kMillisecond) {
+      shared->sweep();
+      shared->poll();
+      rig_.world().run_for(250 * kMillisecond);
+      oldest = std::max(oldest, rig_.world().find("one:1")->now() - std::max<Nanos>(shared->through(), 0));
+    }
+  };
+  poll_for(kSecond);
+  Nanos busy_until = 0;
+  rig_.world().network().filter = [&](const sim::Packet& packet) -> Nanos {
+    const Nanos now = rig_.world().now();
+    if (packet.is_reply) busy_until = std::max(busy_until, now) + std::ssize(packet.bytes) * kForAByte;
+    return packet.is_reply ? busy_until - now : 0;
+  };
+  for (uint64_t nth = 0; nth < 5000; ++nth) shared->ask(greedy.feed, {.log = greedy.feed.next.log, .run = nth % 20});
+  poll_for(8 * kSecond);
+  oldest = 0;
+  poll_for(20 * kSecond);
+  EXPECT_LT(oldest, kSecond);
+  EXPECT_GT(greedy.answers, 50);
+}
+
 }  // namespace
 }  // namespace cw::lab::tap_link_test

@@ -340,19 +340,19 @@ void check_forgotten(size_t slow_hop, Nanos lasts, const std::function<Nanos(uin
 
     const Alternative truth{Kind::kDrop, slow_hop == 2 ? "firewall>ids" : "dpi"};
     uint64_t told = 0;
-    uint64_t not_as_drops = 0;
+    uint64_t sequels = 0;
     std::set<std::string> wrong;
     for (const Verdict& verdict : chain.saved().verdicts) {
       for (const Finding& found : verdict.findings) {
         told += found.packets;
+        sequels += found.sequels;
         if (Alternative{found.kind, found.where} == truth) continue;
-        ++not_as_drops;
         if (std::ranges::count(found.others, truth) == 0) wrong.insert(format_findings({found}));
       }
     }
     EXPECT_THAT(wrong, IsEmpty());
     EXPECT_LE(told, deeds);
-    EXPECT_GT(not_as_drops, 0);
+    EXPECT_GT(sequels, 0);
   }
 }
 

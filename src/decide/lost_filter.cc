@@ -1,0 +1,56 @@
+#include "decide/lost_filter.h"
+
+namespace cw::decide {
+namespace {
+
+constexpr size_t kLeastOpened = 1024;
+constexpr size_t kEvenParts = 8;  // Past so many, each part of the filter is larger than the last.
+constexpr size_t kMostReturned = 100'000;
+
+// A mistake tells a real injection as more of a drop, so a few names get more bits than other filters spend.
+constexpr double kMostBits = 36;
+
+}  // namespace
+
+double LostFilter::saved_bits(size_t names) {
+  return std::min(8.0 * kSavedBytes / static_cast<double>(names + 1), kMostBits);
+}
+
+void LostFilter::add_oldest(const Recall& lost, size_t most) {
+  lost.for_oldest(most, [&](uint64_t name, Nanos time) {
+    const uint32_t copies = lost.find(name);
+    if (copies == 0) return;
+    if (!filter_.is_open()) filter_.open(std::max({most, filter_.size() / kEvenParts, kLeastOpened}));
+    add(name, copies > 1, time);
+  });
+}
+
+LostFilter LostFilter::saved_with(const Recall& lost, size_t most) const {
+  const size_t left_out = lost.size() - std::min(lost.size(), most);
+  const double bits = saved_bits(filter_.size() + left_out);
+  LostFilter saved;
+  saved.filter_ = filter_.shrunk(bits < kMostBits ? bits : 2 * kMostBits);
+  if (left_out == 0) return saved;
+  if (bits < Forgotten::kLeastBits) {
+    saved.filter_.add_any(lost.last_of_oldest(most) + kLateLimit);
+  } else {
+    saved.filter_.open(left_out, bits);
+    saved.add_oldest(lost, most);
+  }
+  return saved;
+}
+
+bool LostFilter::take(uint64_t name, Nanos time, Nanos now) {
+  if (filter_.may_have(~name, time)) return true;
+  if (!filter_.may_have(name, time) || returned_.has(name)) return false;
+  returned_.add(name, time, now);
+  return true;
+}
+
+void LostFilter::expire(Nanos time) {
+  filter_.expire(time);
+  returned_.expire(time - kLateLimit);
+  returned_.shed(kMostReturned);
+}
+
+}  // namespace cw::decide
