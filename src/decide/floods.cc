@@ -7,8 +7,16 @@
 namespace cw::decide {
 
 void Floods::count(const Half& half, bool is_sequel, uint32_t packets, std::optional<uint64_t> way) {
-  const Sort sort{half.hop, half.extra, half.seen.source, half.clue, half.clue_hop, half.lone, is_sequel,
-                  half.was_lost && half.clue == Half::kNoClue, way};
+  const Sort sort{half.label(),
+                  half.hop,
+                  half.extra,
+                  half.seen.source,
+                  half.clue,
+                  half.clue_hop,
+                  half.lone,
+                  is_sequel,
+                  half.was_lost && half.clue == Half::kNoClue,
+                  way};
   auto& [all, counted] = counts_.try_emplace(sort, half).first->second;
   all.seen.lo = std::min(all.seen.lo, half.seen.lo);
   all.seen.hi = std::max(all.seen.hi, half.seen.hi);
@@ -21,6 +29,7 @@ void Floods::count(const Half& half, bool is_sequel, uint32_t packets, std::opti
 void Floods::tell(const Readings& readings, Output& out) {
   for (const auto& [sort, count] : std::exchange(counts_, {})) {
     Finding finding = sort.extra ? readings.of_extra(count.all) : readings.of_missing(count.all);
+    finding.label = sort.label;
     finding.beside.reset();
     finding.sure = finding.named = false;
     finding.counted = count.packets;

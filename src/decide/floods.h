@@ -29,6 +29,7 @@ class Floods {
  private:
   // All that a finding's readings turn on, but for names and times.
   struct Sort {
+    std::optional<Cause> label;
     int hop = 0;
     bool extra = false;
     Source source;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "decide/excuse.h"
 #include "decide/fates.h"
 
 namespace cw::decide {
@@ -49,6 +50,15 @@ struct Half {
   Id beside = Id::kNone;
 
   uint32_t hops() const { return shared | 1U << hop; }
+
+  // A label is kept in `cause`, with its kind in the top byte.
+  static constexpr int kExcuseAt = 24;
+  void set_label(Excuse excuse) { cause = excuse.kind << kExcuseAt | excuse.cause; }
+  std::optional<Cause> label() const {
+    const auto kind = static_cast<Excuse::Kind>(cause >> kExcuseAt);
+    if (kind != Excuse::kLabelled && (kind != Excuse::kLabelledCopy || clue == kOwed)) return std::nullopt;
+    return cause & ((1U << kExcuseAt) - 1);
+  }
 };
 
 // What one more half says about the number of deeds.

@@ -68,9 +68,15 @@ size_t Transit::enter(const Packets& packets, Time time, const Packets& former) 
   if (names.size() <= room) return 0;
   const size_t refused = names.size() - room;
   if (rules_.may_drop) return refused;
-  Unnamed& unnamed = unnamed_.try_emplace(names.back() >> kNoteAt, Unnamed{since}).first->second;
-  unnamed.since = std::min(unnamed.since, since);
-  unnamed.entries.push_back({last_by_, static_cast<uint32_t>(refused)});
+  for (auto first = names.begin() + room; first != names.end();) {
+    const auto end =
+        std::find_if(first, names.end(), [&](uint64_t name) { return (name ^ *first) >> kNoteAt != 0; });
+    Unnamed& unnamed = unnamed_.try_emplace(*first >> kNoteAt, Unnamed{since}).first->second;
+    unnamed.since = std::min(unnamed.since, since);
+    if (unnamed.entries.empty() || unnamed.entries.back().by != last_by_)
+      unnamed.entries.push_back({last_by_, 0});
+    unnamed.entries.back().packets += end - std::exchange(first, end);
+  }
   return refused;
 }
 
@@ -195,11 +201,14 @@ void Transit::leave(const Packets& packets, Time time, bool in_shadow, std::vect
                            (knows(names[index]) || (has_former && knows(former.names[index])));
     if ((left & kPiece) != 0 && !is_harmed) continue;  // Its packet's last piece answers for the rest.
     const bool is_not_old = is_unentered || (is_harmed && (left & kCameSound) != 0);
-    const auto note = static_cast<uint8_t>(names[index] >> kNoteAt);
+    const std::optional<uint8_t> note =
+        packets.note_of_extra ? packets.note_of_extra(index) : names[index] >> kNoteAt;
+    if (!note) continue;
     const auto same = std::find_if(
         out.begin() + static_cast<ptrdiff_t>(first_deeds), out.end(),
         [&](const Deeds& each) { return each.note == note && each.are_unentered == is_not_old; });
-    ++(same != out.end() ? *same : out.emplace_back(Deeds{Kind::kInject, note, 0, time, is_not_old})).packets;
+    ++(same != out.end() ? *same : out.emplace_back(Deeds{Kind::kInject, *note, 0, time, is_not_old}))
+          .packets;
   }
 }
 

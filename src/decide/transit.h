@@ -85,6 +85,9 @@ class Transit {
     std::function<bool(uint64_t entered, uint64_t left)>
         allows;                         // An exit to take an entry in another state.
     std::span<const uint64_t> aliases;  // Of exits: the name by which each may have entered instead, or 0.
+    // If set, it is asked about each exit that is extra. It gives the note to tell it with, or nothing to
+    // excuse it.
+    std::function<std::optional<uint8_t>(size_t index)> note_of_extra;
   };
 
   explicit Transit(const Rules& rules) : rules_(rules), recalled_(rules.kept, rules.most_inside) {}
@@ -92,7 +95,7 @@ class Transit {
   // Call it before the entries that begin by `now`, and then the exits that end by then. Times must rise.
   void advance(Nanos now, std::vector<Deeds>& out);
 
-  // They all have one note. Returns how many it had no room to name, whose exits the caller must excuse.
+  // Returns how many it had no room to name, whose exits the caller must excuse.
   // Their drops are told by number: each exit from the hop is taken for the oldest of them, whatever else it
   // takes.
   //

@@ -18,7 +18,7 @@ bool within(Nanos time, Nanos earliest, Nanos latest) { return time >= earliest 
 
 bool fits_tagger(const Run& run, Nanos earliest) {
   const std::optional<Round>& round = run.manifest.round;
-  if (!round) return run.count != 0;
+  if (!round) return run.count != 0 || !run.marked.empty();
   const auto is_past = [&](const Closed& block) {
     return within(block.first, earliest, block.last) && block.last <= run.last;
   };
@@ -55,13 +55,15 @@ bool could_be_logged(const Run& run, Role role, Side side, Nanos earliest, Nanos
       !within(run.first, std::max(earliest, run.last - kLongestRun), run.last)) {
     return false;
   }
+  const auto is_in_time = [&](const Marked& frame) { return within(frame.time, earliest, run.last); };
+  if (!std::ranges::all_of(run.marked, is_in_time)) return false;
   const bool entering = role == Role::kWitness && side == Side::kIn;
   if ((!entering && !run.absent.empty()) || (role != Role::kWitness && !run.ties.empty()) ||
       run.sightings.size() != (role == Role::kExit ? run.count : 0)) {
     return false;
   }
   if (role == Role::kTagger) return fits_tagger(run, earliest);
-  return run.count > 0 && run.manifest == Manifest() && fits_exit(run);
+  return (run.count > 0 || !run.marked.empty()) && run.manifest == Manifest() && fits_exit(run);
 }
 
 bool could_be_logged(const News& news, Role role, Nanos now) {

@@ -26,6 +26,13 @@ void Log::add_routed(const RoutedHeader& header, Nanos time) {
   routed_->add(header, std::max(time, last_time_));
 }
 
+bool Log::add_marked(Marked frame, bool is_logged) {
+  if (!marked_) marked_ = std::make_unique<MarkedQueue>();
+  if (!is_logged) touch();
+  frame.time = floor_to(frame.time, kMicrosecond);
+  return marked_->add(frame, is_logged);
+}
+
 void Log::finish() {
   seal(kForever);
   settle_ = nullptr;
@@ -65,6 +72,7 @@ void Log::close_with(const PackedPackets& packets) {
   const Nanos first = open_.first;
   const Nanos last = open_.last;
   open_.link_talk = std::exchange(link_talk_, 0);
+  if (marked_ && !packets.empty()) open_.marked = marked_->take_for(packets, first, last);
   summarize(packets);
   if (!aliases_.empty()) take_aliases(packets);
   if (routed_) open_.routed = routed_->take_for(packets);
@@ -123,7 +131,19 @@ void Log::summarize(const PackedPackets& packets) {
 Nanos Log::seal(Nanos through) {
   const Nanos complete = settle_ ? settle_(through) : kForever;
   close();
-  return complete;
+  if (!marked_) return complete;
+  close_marks(std::min(through, complete));
+  return marked_->oldest() == kForever ? complete : std::min(complete, marked_->oldest() - kMicrosecond);
+}
+
+// Frames that were left out get an empty run, if no packet has followed them. Every later packet is past
+// `through`.
+void Log::close_marks(Nanos through) {
+  open_.marked = marked_->take_for({}, through, through);
+  if (open_.marked.empty()) return;
+  const Nanos time = std::ranges::max(open_.marked, {}, &Marked::time).time;
+  open_.first = open_.last = last_time_ = std::max({time, last_time_, start_at(open_run()).since});
+  close_with({});
 }
 
 void Log::set_instances_version(uint32_t version) {

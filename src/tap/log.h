@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/prefetch.h"
+#include "tap/marked_queue.h"
 #include "tap/packed_packets.h"
 #include "tap/pull.h"
 #include "tap/routed_headers.h"
@@ -63,6 +64,7 @@ class alignas(kCacheLine) Log {
   void add_alias(const Alias& alias) { aliases_.emplace(alias.packet, alias); }
   bool has_alias(Digest packet) const { return aliases_.contains(packet); }  // In no closed run.
   void add_routed(const RoutedHeader& header, Nanos time);
+  bool add_marked(Marked frame, bool is_logged);  // As in MarkedQueue.
 
   // Closes the open run, if there is one. A pull does this too.
   void close();
@@ -168,6 +170,7 @@ class alignas(kCacheLine) Log {
   Run summary(uint64_t run) const;
   static std::vector<Sum> shares(const Stored& run);
   void begin_run(Nanos time);
+  void close_marks(Nanos through);
   void close_with(const PackedPackets& packets);
   void summarize(const PackedPackets& packets);
   void take_aliases(const PackedPackets& packets);
@@ -188,7 +191,8 @@ class alignas(kCacheLine) Log {
   uint32_t link_talk_ = 0;
   bool seamless_ = false;
   std::multimap<Digest, Alias> aliases_;   // Of packets that are in no closed run yet.
-  std::unique_ptr<RoutedHeaders> routed_;  // Most logs never need it.
+  std::unique_ptr<RoutedHeaders> routed_;  // Most logs never need these.
+  std::unique_ptr<MarkedQueue> marked_;
 
   std::deque<Stored> runs_;
   uint64_t first_run_ = 0;

@@ -40,4 +40,13 @@ std::unique_ptr<Receivers> Receivers::of(const pb::Chain& settings, int stage) {
   return receivers;
 }
 
+uint32_t Receivers::takers(const MacAddress& to) const {
+  uint32_t stages = 0;
+  for (const bool back : {false, true}) {
+    for (int stage = 0; stage < std::ssize(by_stage_[back]); ++stage)
+      stages |= takes(stage, back, to) || (!knows(stage, back) && !has(to)) ? 1U << stage : 0;
+  }
+  return stages;
+}
+
 }  // namespace cw::tap

@@ -16,7 +16,7 @@ namespace cw::tap {
 // same, so the sender's tap tells of it.
 //
 // A frame for another stage than the next, or for a group, may be taken, and so is logged. Its sender's tap
-// tells when it sent one, and a finding that it could explain names the sender too.
+// marks it (tap/marked.h).
 class Receivers {
  public:
   // For a tap of this stage (base/stages.h). Null if the points name nobody.
@@ -27,6 +27,9 @@ class Receivers {
   bool takes(int stage, bool back, const MacAddress& to) const {
     return std::ranges::find(by_stage_[back][stage], to) != by_stage_[back][stage].end();
   }
+
+  // A bit for each stage that may take it. Any address that no point has may be a port's.
+  uint32_t takers(const MacAddress& to) const;
 
   // Whether the settings give every address of that stage. A port's is known only to its own server.
   bool knows(int stage, bool back) const { return !has_ports_[back][stage]; }

@@ -7,6 +7,7 @@
 #include "base/verdict.h"
 #include "packet/sighting.h"
 #include "tap/guest.h"
+#include "tap/marked.h"
 #include "tap/ties.h"
 #include "timing/legacy/plan.h"
 #include "timing/spells.h"
@@ -154,7 +155,8 @@ struct RoutedHeader {
 };
 
 // Consecutive packets of one chain at one point, in the order that they left a tagger or reached any
-// other tap. Runs are numbered from 0 in their log. Only a tagger's run may be empty: it closes blocks.
+// other tap. Runs are numbered from 0 in their log. A run is empty only to close a tagger's blocks, or to
+// mark frames that were left out.
 struct Run {
   uint32_t count = 0;
   Nanos first = 0;  // The times of the first and last packets, or when an empty run was made.
@@ -180,6 +182,7 @@ struct Run {
   Ties ties;                         // Witness only.
   std::vector<Alias> aliases;        // Not a tagger's. By rising `packet`.
   std::vector<RoutedHeader> routed;  // Likewise, by rising `plain`.
+  std::vector<Marked> marked;        // Its own frames, and any that were left out before its end.
   Manifest manifest;                 // Tagger only.
   std::vector<Sighting> sightings;   // Exit only.
 
@@ -194,7 +197,7 @@ struct Run {
 inline size_t weight_of(const Run& run) {
   const Manifest& manifest = run.manifest;
   return 8 + run.sightings.size() + run.unentered.size() + run.absent.size() + 2 * run.ties.size() +
-         2 * run.aliases.size() + 2 * run.routed.size() + 2 * manifest.opened.size() +
+         2 * run.aliases.size() + 2 * run.routed.size() + 2 * run.marked.size() + 2 * manifest.opened.size() +
          (manifest.arrivals ? manifest.arrivals->cells.size() / 4 : 0) +
          (manifest.round ? manifest.round->blocks.size() + manifest.round->guests.size() : 0);
 }
@@ -227,7 +230,7 @@ struct Lapse {
     kRemoved,       // The same, because the chain has been removed.
     kOverloaded,    // The tap has no time for the chain. It excuses nothing.
     kUnchecked,     // A witness cannot judge what left its function, so `packets` that entered may seem lost.
-    kElsewhere,     // A frame was sent to another than its next stage, or to many. It excuses nothing.
+    kElsewhere,     // Edition 5: a frame was sent to another than its next stage, or to many.
     kMisaddressed,  // A tagger left out `packets` that were for nobody (tap/receivers.h). It excuses nothing.
   };
 

@@ -11,7 +11,7 @@ namespace {
 constexpr Nanos kOldestTally = Nanos{1} << 57;
 constexpr Nanos kNewestTally = 60 * kSecond;  // A tap goes on logging while it answers.
 
-enum TallyFlag : uint8_t { kIsEvicted = 1, kIsTied = 2, kHasFormer = 4 };
+enum TallyFlag : uint8_t { kIsEvicted = 1, kIsTied = 2, kHasFormer = 4, kIsMarked = 8 };
 
 // Of a Tally or its Former.
 void write_packets(Writer& out, const auto& tally) {
@@ -93,7 +93,7 @@ Tally::Former former_of(const Run& run, const PackedPackets& packets) {
 }  // namespace
 
 Tally Tally::of(Run run, const PackedPackets& packets, Tallying wanted) {
-  Tally tally{.aliases = static_cast<uint32_t>(run.aliases.size())};
+  Tally tally{.aliases = static_cast<uint32_t>(run.aliases.size()), .marked = std::move(run.marked)};
   if (packets.empty()) {
     tally.stretches.push_back({run.count, run.first, run.last});
     return tally;
@@ -119,7 +119,7 @@ Tally Tally::of(Run run, const PackedPackets& packets, Tallying wanted) {
 
 void write_tally(Writer& out, const Tally& tally, Nanos now) {
   out.fixed((tally.is_evicted() ? kIsEvicted : 0) | (tally.ties.empty() ? 0 : kIsTied) |
-                (tally.former.names.empty() ? 0 : kHasFormer),
+                (tally.former.names.empty() ? 0 : kHasFormer) | (tally.marked.empty() ? 0 : kIsMarked),
             1);
   out.varint(tally.aliases);
   out.varint(tally.stretches.size());
@@ -128,6 +128,7 @@ void write_tally(Writer& out, const Tally& tally, Nanos now) {
     out.zigzag(wrapping_sub(now, stretch.first));
     out.zigzag(wrapping_sub(now, stretch.last));
   }
+  if (!tally.marked.empty()) write_marked(out, tally.marked, tally.stretches.back().last);
   if (!tally.is_evicted()) write_packets(out, tally);
   if (!tally.former.names.empty()) write_packets(out, tally.former);
   if (!tally.ties.empty()) tally.ties.write(out);
@@ -139,7 +140,8 @@ Tally read_tally(Reader& in, Nanos now) {
     if (age > kOldestTally || age < -kNewestTally) in.fail();
     return wrapping_sub(now, age);
   };
-  const uint64_t flags = in.fixed(1);
+  const uint64_t head = in.fixed(1);
+  const uint64_t flags = head & ~uint64_t{kIsMarked};
   Tally tally{.aliases = static_cast<uint32_t>(in.varint())};
   uint64_t packets = 0;
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
@@ -153,6 +155,10 @@ Tally read_tally(Reader& in, Nanos now) {
   if (tally.stretches.empty() ||
       (flags == kIsEvicted ? tally.stretches.size() > 1 : (flags & ~(kIsTied | kHasFormer)) != 0))
     in.fail();
+  if (in.ok() && (head & kIsMarked) != 0) tally.marked = read_marked(in, tally.stretches.back().last);
+  for (const Marked& frame : tally.marked) {
+    if (frame.time < now - kOldestTally || frame.time > now + kNewestTally) in.fail();
+  }
   if (!in.ok() || flags == kIsEvicted) return tally;
   read_packets(in, packets, tally);
   if ((flags & kHasFormer) != 0) read_packets(in, packets, tally.former);

@@ -68,8 +68,9 @@ struct Tally {
 
   bool is_evicted() const { return names.empty() && stretches.front().packets > 0; }
   size_t weight() const {
-    return 1 + names.size() + stretches.size() + envelopes.size() + 2 * (ties.size() + routed.size()) +
-           alias_names.size() + former.alias_names.size() + former.names.size() + former.envelopes.size() +
+    return 1 + names.size() + stretches.size() + envelopes.size() +
+           2 * (ties.size() + routed.size() + marked.size()) + alias_names.size() +
+           former.alias_names.size() + former.names.size() + former.envelopes.size() +
            2 * former.routed.size();
   }
 
@@ -80,7 +81,8 @@ struct Tally {
   uint32_t aliases = 0;              // A tap above may have logged so many with other digests.
   std::vector<Digest> alias_names;   // Those, for each packet or for none. It is 0 if that has none.
   Ties ties;
-  Former former;  // Empty unless it is wanted, and the tap has it for every packet.
+  std::vector<Marked> marked;  // As in the run.
+  Former former;               // Empty unless it is wanted, and the tap has it for every packet.
 
   bool operator==(const Tally&) const = default;
 };

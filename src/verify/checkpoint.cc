@@ -13,7 +13,8 @@ constexpr uint8_t kMarkFormat = 2;
 constexpr uint8_t kSeveralMarksFormat = 3;  // Its taggers have the numbers 0, 1 and so on.
 constexpr uint8_t kNumberedMarksFormat = 4;
 constexpr uint8_t kSendsMarksFormat = 5;  // Each tagger's numbers end with its `sends`.
-constexpr uint8_t kCheckpointFormat = 7;
+constexpr uint8_t kCheckpointFormat = 8;
+constexpr uint8_t kFormatOfEdition5 = 7;  // It is written wherever it can hold all.
 
 constexpr Nanos kLongestOpen = 1600 * kMillisecond;
 
@@ -242,6 +243,7 @@ bool read_own_part(Reader& in, uint8_t format, size_t points, Checkpoint& checkp
   if (format < 7) checkpoint.told_drops.since = kUnlistedDropsBefore;
   if (format >= 7 && (parts & kToldDrops) != 0) checkpoint.told_drops = read_told_drops(in);
   if (format >= 7) checkpoint.lesson = in.text();
+  if (format >= 8) checkpoint.answers = recover::Answers::Saved::read(in);
   return (parts & kOthers) != 0;
 }
 
@@ -251,7 +253,10 @@ void read_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
   if (others >= kInstanceNumbers) in.fail();
   checkpoint.others.resize(in.ok() ? others : 0);
   for (Checkpoint& other : checkpoint.others) {
-    if (in.fixed(1) != format || read_own_part(in, format, checkpoint.place.points.size(), other)) in.fail();
+    const auto own_format = static_cast<uint8_t>(in.fixed(1));
+    if (own_format > format || own_format < std::min(format, kFormatOfEdition5) ||
+        read_own_part(in, own_format, checkpoint.place.points.size(), other))
+      in.fail();
   }
 }
 
@@ -335,7 +340,8 @@ Result<Mark> decode_mark(std::string_view bytes) {
 std::string encode(const Checkpoint& checkpoint) {
   std::string bytes;
   Writer out(bytes);
-  out.fixed(kCheckpointFormat, 1);
+  const bool has_answers = checkpoint.answers != recover::Answers::Saved();
+  out.fixed(has_answers ? kCheckpointFormat : kFormatOfEdition5, 1);
   out.varint(checkpoint.settings_version);
   write_clocks(out, checkpoint.clocks);
   checkpoint.place.write(out);
@@ -374,6 +380,7 @@ std::string encode(const Checkpoint& checkpoint) {
   });
   if ((parts & kToldDrops) != 0) write_told_drops(out, checkpoint.told_drops);
   out.text(checkpoint.lesson);
+  if (has_answers) checkpoint.answers.write(out);
   write_list(out, checkpoint.others, [&](const Checkpoint& other) { bytes += encode(other); });
   return bytes;
 }

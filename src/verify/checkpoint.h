@@ -11,6 +11,7 @@
 #include "verify/clock_note.h"
 #include "verify/leftovers.h"
 #include "verify/notes.h"
+#include "verify/recover/answers.h"
 #include "verify/recover/place.h"
 #include "verify/recover/span.h"
 #include "verify/told_drops.h"
@@ -152,8 +153,10 @@ struct LooseFinding {
   decide::Seen seen;
   Nanos from = 0;
   Nanos to = 0;
-  bool may_be_flooded = false;  // As recover::Addressing says. It is in no checkpoint.
-  bool is_stray = false;        // It waits only for its name, and holds no block. Nor is this.
+  // These three are in no checkpoint.
+  bool is_marked = false;       // Its label needs no other proof.
+  bool may_be_flooded = false;  // As recover::Addressing says.
+  bool is_stray = false;        // It waits only for its name, and holds no block.
 
   bool operator==(const LooseFinding&) const = default;
 };
@@ -200,6 +203,8 @@ struct Checkpoint {
 
   // As in `place`, if any is set, and on its tap's clock. What the tap missed up to then has its strays.
   std::vector<Nanos> recorded_until;
+
+  recover::Answers::Saved answers;  // Only format 8 has any.
 
   Leftovers leftovers;  // Once a path is finished with.
 

@@ -12,8 +12,8 @@ using decide::Transit;
 
 static_assert(tap::Tally::kMarksAt == Transit::kNoteAt);
 
-constexpr size_t kNamesForAStep = 100;          // One takes about as long as so many.
-constexpr Nanos kSidesSkew = 2 * kMillisecond;  // A witness may date an entry so much after its exit.
+constexpr size_t kLeastForMarks = 256 << 10;
+constexpr size_t kNamesForAStep = 100;  // One takes about as long as so many.
 
 // A tap's stall of up to this is added to every packet's limit. A longer one is a gap.
 constexpr Nanos kShortStall = 250 * kMillisecond;
@@ -61,6 +61,7 @@ CoarseVerifier::CoarseVerifier(const recover::Span& span, const Checkpoint& save
       layout_(span.chain()),
       steering_(tap::Steering::of(span.chain())),
       keys_(span),
+      marked_(span.chain(), std::max(bytes / 4, kLeastForMarks)),
       follows_count_(!saved.counted.empty()) {
   for (const recover::Change& change : span.changes()) {
     grants_.add(change);
@@ -124,7 +125,8 @@ uint32_t CoarseVerifier::hops_after(const Source& source, Marks marks) const {
 }
 
 // So many may have left the hop unlogged in that time. One that is joined may be any number that entered.
-void CoarseVerifier::excuse_exits(Hop& hop, Time time, uint64_t packets) const {
+void CoarseVerifier::excuse_exits(Hop& hop, Time time, uint64_t packets) {
+  if (is_link(hop)) marked_.add_hidden({time.lo, time.hi}, packets);
   if (hop.recuts && packets > 0) packets = Allowances::kAny;
   hop.drops.add(time.lo - hold_, time.hi + kSidesSkew, packets,
                 packets == Allowances::kAny ? Allowances::kUntold : Allowances::kUnseen);
@@ -132,21 +134,24 @@ void CoarseVerifier::excuse_exits(Hop& hop, Time time, uint64_t packets) const {
 
 // Or may have entered it.
 void CoarseVerifier::excuse_entries(Hop& hop, Time time, uint64_t packets) {
+  if (is_link(hop)) marked_.add_hidden({time.lo, time.hi}, packets);
   hop.injections.add(time.lo, time.hi + hop.kept, hop.recuts && packets > 0 ? Allowances::kAny : packets);
 }
 
 // What a tap missed looks like a drop on the hop above, and an injection on the one below.
 void CoarseVerifier::add_unlogged(const Source& source, Time time, uint64_t packets) {
+  if (source.id.point % 2 == 0) marked_.add_unlogged({time.lo, time.hi}, packets);
   for_each_hop(source, kBefore, [&](Hop& hop) { excuse_exits(hop, time, packets); });
   for_each_hop(source, kAfter, [&](Hop& hop) { excuse_entries(hop, time, packets); });
 }
 
 // The tap may have missed, lost, held or misdated any number.
 void CoarseVerifier::add_gap(const Source& source, Time time) {
+  if (source.id.point % 2 == 0) marked_.add_unlogged({time.lo, time.hi}, recover::Troubles::kAny);
   for_each_hop(source, kBoth, [&](Hop& hop) { add_gap(hop, time); });
 }
 
-void CoarseVerifier::add_gap(Hop& hop, Time time) const {
+void CoarseVerifier::add_gap(Hop& hop, Time time) {
   excuse_exits(hop, time, Allowances::kAny);
   excuse_entries(hop, time, Allowances::kAny);
 }
@@ -257,6 +262,7 @@ void CoarseVerifier::add(size_t index, tap::Tally tally, Nanos offset, Nanos err
     source.positions.pop_back();
   source.positions.push_back(next);
   source.last = whole.lo;
+  if (!tally.marked.empty()) add_marks(source, tally, offset, error);
   if (tally.is_evicted()) {
     // A witness's ties are gone too, so it may stand for any number.
     const bool is_tied = is_witness(source) && hops_[(source.id.point - 1) | 1].rewrites;
@@ -422,6 +428,7 @@ void CoarseVerifier::follow_saved() {
   for (const Source& source : sources_) {
     const Time before{source.listed, source.since};
     if (before.hi <= before.lo) continue;
+    marked_.add_stall({before.lo, before.hi});
     for_each_hop(source, kBefore, [&](Hop& hop) { excuse_exits(hop, before, Allowances::kAny); });
     // The core has said what a function held at its present.
     if (has_names && source.id.point % 2 == 1 && is_witness(source) &&
@@ -491,6 +498,7 @@ Finding CoarseVerifier::finding_of(const Found& found) const {
   const bool is_drop = found.deeds.kind == Kind::kDrop;
   Finding finding{.kind = found.deeds.kind, .where = layout_.hop_name(found.hop, back, found.deeds.note)};
   if (finding.kind == Kind::kModify) return finding;
+  finding.switched = found.is_labelled;
   finding.others.push_back({Kind::kModify, finding.where});
   if (!is_drop) finding.others.push_back({Kind::kDrop, finding.where});
   if (!Layout::is_function(found.hop) && (is_drop ? found.hop + 2 < hops_.size() : found.hop >= 2)) {
@@ -499,7 +507,7 @@ Finding CoarseVerifier::finding_of(const Found& found) const {
         {Kind::kReroute, layout_.where(Kind::kReroute, first, first + 2, back, found.deeds.note)});
   }
   // Nor does it say how its packets were addressed.
-  if (!Layout::is_function(found.hop) && layout_.has_receivers())
+  if (!Layout::is_function(found.hop) && (layout_.has_receivers() || found.is_labelled))
     finding.others.push_back({Kind::kModify, finding.where.substr(0, finding.where.find('>'))});
   return finding;
 }

@@ -15,6 +15,7 @@
 #include "verify/missing_packets.h"
 #include "verify/recover/gaps.h"
 #include "verify/recover/grants.h"
+#include "verify/recover/marked_frames.h"
 #include "verify/recover/untie.h"
 #include "verify/steep_falls.h"
 
@@ -80,6 +81,8 @@ class CoarseVerifier {
   using Deeds = decide::Transit::Deeds;
 
   static constexpr Nanos kCountEvery = 10 * kMillisecond;
+  static constexpr Nanos kSidesSkew =
+      2 * kMillisecond;  // A witness may date an entry so much after its exit.
 
   // The width of an exit's time, with the step in which it is counted, is added to every packet's limit.
   static constexpr Nanos kWidestTime = 2 * kClockError;
@@ -162,6 +165,7 @@ class CoarseVerifier {
     Deeds deeds;
     int64_t congested;  // So many of them.
     Nanos since;        // They may stand for others that a tap's count was used up for.
+    bool is_labelled = false;
   };
 
   enum Sides : uint8_t { kBefore = 1, kAfter = 2, kBoth = 3 };
@@ -179,17 +183,18 @@ class CoarseVerifier {
   bool is_witness(const Source& source) const {
     return source.id.point > 0 && source.id.point < layout_.exit();
   }
+  bool is_link(const Hop& hop) const { return !Layout::is_function(&hop - hops_.data()); }
   const pb::Function& function_at(const Source& witness, const CoarseKeys::Version& version) const;
   void change_settings(Source& source, const CoarseKeys::Version& version, Time time);
   void excuse_unheard_of(const Source& source, Time time);
   std::shared_ptr<Inner> inner_of(const Source& source, const Stretch& stretch, uint32_t first,
                                   std::span<const recover::InnerName> tied) const;
   uint32_t hops_after(const Source& source, Marks marks) const;
-  void excuse_exits(Hop& hop, Time time, uint64_t packets) const;
-  static void excuse_entries(Hop& hop, Time time, uint64_t packets);
+  void excuse_exits(Hop& hop, Time time, uint64_t packets);
+  void excuse_entries(Hop& hop, Time time, uint64_t packets);
   void add_unlogged(const Source& source, Time time, uint64_t packets);
   void add_gap(const Source& source, Time time);
-  void add_gap(Hop& hop, Time time) const;
+  void add_gap(Hop& hop, Time time);
   void end_entries(Nanos time);
   void follow_saved();
   void follow_function(size_t index, const decide::Core* core, uint32_t key);
@@ -204,6 +209,13 @@ class CoarseVerifier {
   void note_passages(const Source& source, const Stretch& stretch, const Tallied& left, bool may_be_old);
   bool may_send(size_t index, Time left) const;
   bool may_drop(size_t index, Time entered) const;
+
+  // coarse_verifier_marks.cc has these.
+  void add_marks(const Source& source, tap::Tally& tally, Nanos offset, Nanos error);
+  std::optional<uint8_t> note_of_extra(const Source& source, Time time, uint64_t name);
+  bool weigh_marks(size_t index, Deeds& deeds);
+  void tell_unanswered();
+
   void weigh(size_t index);
   void note_owed();
   void tell(const Found& found, Stray& stray);
@@ -216,6 +228,7 @@ class CoarseVerifier {
   std::unique_ptr<const tap::Steering> steering_;
   CoarseKeys keys_;
   recover::Grants grants_;
+  recover::MarkedFrames marked_;
   Nanos hold_ = 0;
   std::vector<Source> sources_;
   std::vector<Hop> hops_;
@@ -226,7 +239,8 @@ class CoarseVerifier {
   std::vector<uint64_t> entered_;
   Nanos now_ = kLongAgo;
   Nanos doubt_until_ = kLongAgo;
-  Nanos told_until_ = kLongAgo;  // The injections before this may have been told.
+  Nanos unlisted_until_ = kLongAgo;  // Some marked frame came until then, for which there was no room.
+  Nanos told_until_ = kLongAgo;      // The injections before this may have been told.
   ToldDrops told_drops_{kLongAgo};
   ToldDrops told_ahead_;  // Only its `ahead`, which are this count's own.
   bool follows_count_;

@@ -31,6 +31,7 @@ size_t CoarseVerifier::step() {
     }
     if (source.entered > 0) left_through = std::min(left_through, source.waiting.front().time.lo);
   }
+  tell_unanswered();
   std::vector<SteepFalls::Killing> killings;
   steep_falls_->advance(left_through, killings);
   for (const auto& [hop, deeds] : killings) {
@@ -150,8 +151,11 @@ void CoarseVerifier::leave(const Source& source, const Stretch& stretch) {
         return (padded(alike.envelope) & kTtlMask) <= hop.low_ttl;
       });
   entered_.resize(has_low_ttl ? named.packets.names.size() : 0);
-  hop.transit->leave(hop.envelopes.read(named.packets, named.routed, source.id, room_[0]), stretch.time,
-                     may_be_unlogged || may_be_old, deeds_, former, entered_);
+  Transit::Packets exits = hop.envelopes.read(named.packets, named.routed, source.id, room_[0]);
+  exits.note_of_extra = [&](size_t each) {
+    return note_of_extra(source, stretch.time, named.packets.names[each]);
+  };
+  hop.transit->leave(exits, stretch.time, may_be_unlogged || may_be_old, deeds_, former, entered_);
   weigh(index);
   if (has_low_ttl) note_passages(source, stretch, named.packets, may_be_old);
 }
@@ -216,6 +220,8 @@ void CoarseVerifier::weigh(size_t index) {
       }
       return congested;
     };
+    const bool is_labelled = weigh_marks(index, deeds);
+    if (deeds.packets == 0) continue;
     deeds.note &= sources_.front().wanted.marks;
     if (deeds.kind == Kind::kInject && !deeds.are_unentered) take(hop.old_packets);
     if (deeds.kind != Kind::kDrop) take(hop.told_injections);
@@ -223,14 +229,15 @@ void CoarseVerifier::weigh(size_t index) {
     const int64_t congested = deeds.kind == Kind::kDrop ? take(hop.drops) : 0;
     if (deeds.packets == 0) continue;
     const Allowances& spent = deeds.kind == Kind::kDrop ? hop.drops : hop.injections;
-    found_.push_back({index, deeds, congested, spent.earliest_for(deeds.time.lo, deeds.time.hi)});
+    found_.push_back(
+        {index, deeds, congested, spent.earliest_for(deeds.time.lo, deeds.time.hi), is_labelled});
   }
   deeds_.clear();
 }
 
 size_t CoarseVerifier::bytes_held() const {
   constexpr size_t kWaitingNameBytes = 2 * sizeof(uint64_t);  // With its state.
-  size_t bytes = 0;
+  size_t bytes = marked_.bytes();
   for (const Source& source : sources_) bytes += source.names_waiting * kWaitingNameBytes;
   for (const Hop& hop : hops_) bytes += hop.transit ? hop.transit->bytes() : 0;
   return bytes;

@@ -3,6 +3,7 @@
 #include "base/legs.h"
 #include "decide/limits.h"
 #include "tap/receivers.h"
+#include "verify/recover/gaps.h"
 
 namespace cw::recover {
 
@@ -32,21 +33,11 @@ void Addressing::add(std::span<const Sighting> packets, Nanos offset) {
   }
 }
 
-bool Addressing::has_sent_elsewhere(decide::Source source, Nanos from, Nanos to) const {
-  const auto spells = elsewhere_.find(source);
-  return spells != elsewhere_.end() && spells->second.overlap(from, to);
-}
-
-void Addressing::note_sent(decide::Source sender, std::span<const decide::Sighting> packets) {
-  for (const decide::Sighting& packet : packets) {
-    if (has_sent_elsewhere(sender, packet.lo, packet.hi)) sent_.put(packet.digest, packet.hi, packet.hi);
-  }
-}
-
 bool Addressing::may_be_flooded(const decide::Finding& found) const {
-  const Nanos* sent = sent_.find(found.digest);
-  if (sent == nullptr || found.counted > 0 || found.seen.lo > *sent + decide::kStallLimit) return false;
-  if (found.kind == Kind::kModify) return false;
+  const auto is_near = [&](const auto& each) {
+    return each.second.overlap(found.seen.lo - decide::kStallLimit, found.seen.hi);
+  };
+  if (found.kind == Kind::kModify || std::ranges::none_of(elsewhere_, is_near)) return false;
   // A reroute may be told by its arrival, and have the hop of the firewall that blocked the packet itself.
   const int point = found.seen.source.point;
   if (found.hop % 2 == 1) return point == found.hop ? !is_bridge_[found.hop / 2] : point % 2 == 1;
@@ -67,6 +58,10 @@ bool Addressing::may_be_for_nobody(const decide::Finding& found, bool back) cons
 // directions. So may a copy that a router has discarded.
 std::vector<decide::Source> Addressing::senders_of(const decide::Finding& found, bool back) const {
   std::vector<decide::Source> senders;
+  if (found.label) {
+    const decide::Source sender = Cause::unpack(*found.label).source;
+    return sender.point % 2 == 0 ? std::vector{sender} : senders;
+  }
   if (links_.empty() || (found.hop % 2 == 1 && !may_be_flooded(found))) return senders;
   const decide::Seen& seen = found.seen;
   const bool is_missing = found.hop % 2 == 0 && seen.source.point <= found.hop;

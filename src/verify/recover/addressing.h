@@ -14,24 +14,20 @@ namespace cw::recover {
 
 // A link answers alone only for frames that were addressed to their next stage, and to nobody else. This says
 // which senders may have caused a link's finding by another address. They are listed under `or`.
-// It also knows a switch's copies of a frame for a group, by their digest.
 class Addressing {
  public:
   explicit Addressing(const pb::Chain& chain);
 
-  // A lapse of the kind kElsewhere, on the timeline.
+  // A lapse of the kind kElsewhere, on the timeline. Taps of edition 5 give those in place of marks.
   void add(decide::Source sender, Nanos from, Nanos to) { elsewhere_[sender].add(from, to); }
   // Any tap's run. `offset` leads to the timeline.
   void add(std::span<const Sighting> packets, Nanos offset);
-  // Whether that source sent such a frame then. If so, give it the run's packets as the core names them.
-  bool has_sent_elsewhere(decide::Source source, Nanos from, Nanos to) const;
-  void note_sent(decide::Source sender, std::span<const decide::Sighting> packets);
   void advance(Nanos now);  // The core's present.
 
   // `back` says that the packet may be on the way back.
   std::vector<decide::Source> senders_of(const decide::Finding& found, bool back) const;
 
-  // Whether a flood explains all of the finding, if its packet is for a group: that turned up once more, or a
+  // Whether such a lapse leaves it open that the packet was for a group, and that it turned up once more or a
   // router discarded it.
   bool may_be_flooded(const decide::Finding& found) const;
 
@@ -41,8 +37,7 @@ class Addressing {
   bool may_be_for_nobody(const decide::Finding& found, bool back) const;
 
   std::map<decide::Source, verify::Spells> elsewhere_;
-  packet::RecentTable<Nanos> sent_{kMemory};  // By when each packet of those times had been sent.
-  std::vector<bool> is_bridge_;               // By leg.
+  std::vector<bool> is_bridge_;  // By leg.
 
   // By link, and then by direction. A sender's tap knows no address of a router on the link, or of a port.
   enum class Receivers : uint8_t { kKnown, kPorts, kRouter };

@@ -81,6 +81,10 @@ class Gaps {
   // left out.
   std::map<uint8_t, Nanos> counted(decide::Source source, Nanos now, Nanos since);
 
+  void for_each_waiting(const auto& visit) const {
+    for (const decide::Gap& gap : waiting_) visit(gap);
+  }
+
   // Those that ended before the core began are left out, since it has had them or has a wider one.
   void give(decide::Core& core, Seam seam, const std::function<const PointLog*(decide::Source)>& log_of);
 

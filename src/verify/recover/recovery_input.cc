@@ -56,8 +56,11 @@ void Recovery::add(size_t index, tap::Run&& run, Nanos offset, Nanos error) {
 
 void Recovery::add(size_t index, const tap::Lapse& lapse, Nanos offset, Nanos error) {
   if (!gaps_.concerns(sources_[index].id, lapse)) return;
-  if (lapse.kind == tap::Lapse::Kind::kStall)
-    return sources_[index].log.stalls.add(lapse.from + offset - error, lapse.to + offset + error);
+  if (lapse.kind == tap::Lapse::Kind::kStall) {
+    const Bounds time{lapse.from + offset - error, lapse.to + offset + error};
+    if (time.hi - time.lo > Answers::kLongestStall) marked_.add_stall(time);
+    return sources_[index].log.stalls.add(time.lo, time.hi);
+  }
   if (lapse.kind == tap::Lapse::Kind::kElsewhere)
     return addressing_.add(sources_[index].id, lapse.from + offset - error, lapse.to + offset + error);
   if (lapse.kind == tap::Lapse::Kind::kCongested)

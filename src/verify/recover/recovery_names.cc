@@ -43,7 +43,8 @@ bool Recovery::had_lookalikes(size_t point, Nanos since) const {
 
 uint64_t Recovery::oldest_needed(size_t index) const {
   const Source& source = sources_[index];
-  const Given::Run* named = source.given.reaching(std::min(now_ - kNamesReach, unnamed_from_));
+  const Given::Run* named =
+      source.given.reaching(std::min({now_ - kNamesReach, unnamed_from_, marked_.answers().waiting_since()}));
   return (named != nullptr ? named->id : source.log.cursor()).number;
 }
 

@@ -1,7 +1,5 @@
 // What senders and switches do with Ethernet addresses, at points that name their receivers.
-#include "base/verdict_text.h"
-#include "lab/traffic/rewrite.h"
-#include "tests/verify/verdicts/played_chain.h"
+#include "tests/verify/verdicts/routers.h"
 
 namespace cw::lab::addresses_test {
 namespace {
@@ -9,121 +7,7 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::Pair;
-using Datagram = PlayedChain::Datagram;
-
-constexpr uint8_t kNobody = 0x77;
-constexpr uint8_t kEveryone = 0xff;
-constexpr uint16_t kOddPort = 137;
-constexpr size_t kIds = 3;
-constexpr size_t kDpi = 5;
-
-Datagram changed(Datagram datagram, const std::function<Frame(const Frame&)>& change) {
-  const Frame frame = change({datagram.begin() + packet::kVxlanSize, datagram.end()});
-  datagram.resize(packet::kVxlanSize);
-  datagram.insert(datagram.end(), frame.begin(), frame.end());
-  return datagram;
-}
-
-Connection ends_of(const Datagram& datagram) {
-  return packet::parse(Bytes(datagram).subspan(packet::kVxlanSize)).connection;
-}
-
-Datagram with(const Datagram& datagram, const std::function<void(Connection&)>& edit) {
-  Connection ends = ends_of(datagram);
-  edit(ends);
-  return changed(datagram, [&](const Frame& frame) { return with_ends(frame, ends); });
-}
-
-Datagram to(uint8_t host, Datagram datagram) {
-  const MacAddress mac =
-      host == kEveryone ? MacAddress{255, 255, 255, 255, 255, 255} : MacAddress{2, 0, 0, 0, 0, host};
-  std::ranges::copy(mac, datagram.begin() + packet::kVxlanSize);
-  return datagram;
-}
-
-uint8_t host_of(const Datagram& datagram) { return datagram[packet::kVxlanSize + 5]; }
-bool is_odd(const Datagram& datagram) { return ends_of(datagram).dest_port == kOddPort; }
-
-// The firewall is router 1. The IDS is a bridge, the DPI is router 2, and host 3 is behind the exit.
-struct Routers : PlayedChain {
-  explicit Routers(const std::function<void(pb::Chain&)>& edit = [](pb::Chain&) {})
-      : PlayedChain(1, {}, [&](pb::Chain& chain) {
-          for (int stage = 1; const int host : {1, 2, 2, 3}) {
-            pb::Tap& tap = *mutable_taps_at(chain, stage++).front();
-            tap.add_points(fmt::format("in:tx mac 02:00:00:00:00:0{}", host));
-            if (host != 3) tap.add_return_points("out:rx");
-          }
-          edit(chain);
-        }) {
-    play = [this](size_t hop, const Datagram& datagram) {
-      if (odd && is_odd(datagram) && odd(hop, datagram)) return true;
-      if (hop != kFirewall && hop != kDpi) return false;
-      const uint8_t own = hop == kFirewall ? 1 : 2;
-      if (host_of(datagram) == own) deliver(hop, to(own + 1, datagram));
-      return true;
-    };
-    world.run_for(35 * kSecond);  // Until nothing can be from before the witnesses' start.
-  }
-
-  // Sends 2,000 ordinary packets, and `each` odd ones after every `gap` of them.
-  void run(const std::function<Datagram(Datagram)>& make_odd, uint32_t gap = 200, uint32_t each = 1) {
-    began = tap(0).steady_wall();
-    send(
-        [&](uint32_t nth) {
-          for (uint32_t count = 0; nth % gap == gap / 2 && count < each; ++count)
-            send(make_odd(packet(100'000 + nth * each + count, kOddPort)));
-          return to(1, packet(nth));
-        },
-        2 * kMillisecond, 4 * kSecond);
-  }
-
-  // The packets of unknown contents, by reason and place. Call findings() first.
-  Counts doubts() {
-    Counts counts;
-    for (const Verdict& verdict : saved().verdicts) {
-      if (verdict.outcome == Outcome::kUnverifiable && !verdict.intact && verdict.last_time >= began)
-        counts[fmt::format("{} {}", name_of(verdict.reason), verdict.where)] += verdict.packets;
-    }
-    return counts;
-  }
-
-  // Each finding with the senders under its `or`, as in "drop dpi>exit or dpi".
-  std::set<std::string> blame() {
-    findings();
-    std::set<std::string> all;
-    for (const Verdict& verdict : saved().verdicts) {
-      for (const Finding& finding : verdict.findings) {
-        std::string text = fmt::format("{} {}", name_of(finding.kind), finding.where);
-        for (const Alternative& other : finding.others) {
-          if (other.kind == Kind::kModify && other.where.find('>') == std::string::npos)
-            text += " or " + other.where;
-        }
-        all.insert(text);
-      }
-    }
-    return all;
-  }
-
-  uint64_t sound_packets() {
-    uint64_t packets = 0;
-    for (const Verdict& verdict : saved().verdicts)
-      packets += verdict.outcome == Outcome::kClean || verdict.intact ? verdict.packets : 0;
-    return packets;
-  }
-
-  std::function<bool(size_t hop, const Datagram&)> odd;  // As `play`, for the odd packets.
-  Nanos began = 0;
-};
-
-Datagram to_nobody(Datagram datagram) { return to(kNobody, std::move(datagram)); }
-Datagram to_router(Datagram datagram) { return to(1, std::move(datagram)); }
-
-std::function<Datagram(Datagram)> broadcast_to(std::array<uint8_t, 4> address) {
-  return [=](const Datagram& datagram) {
-    return to(kEveryone,
-              with(datagram, [&](Connection& ends) { std::ranges::copy(address, ends.dest.begin()); }));
-  };
-}
+using namespace routers;
 
 TEST(Addresses, P7_AStaleOneIsCountedWhetherTheSwitchDeliversDropsOrFloodsIt) {
   for (const std::vector<size_t>& reached : {std::vector<size_t>{0}, {}, {0, 2, 4, 6}}) {
@@ -218,7 +102,7 @@ TEST(Addresses, P6_ASwitchMayFloodWhatWasSentToAGroup) {
     flood_to_exit(chain);
     chain.run(broadcast_to(address));
     EXPECT_THAT(chain.findings(), IsEmpty());
-    EXPECT_THAT(chain.doubts(), ElementsAre(testing::Key("misaddressed firewall,ids,dpi")));
+    EXPECT_THAT(chain.doubts(), ElementsAre(testing::Key("misaddressed tagger")));
     for (const Verdict& verdict : chain.saved().verdicts)
       EXPECT_TRUE(verdict.flow < kFirstOwnFlow || verdict.outcome == Outcome::kClean || verdict.intact);
   }
@@ -254,9 +138,9 @@ void lead_to(Routers& chain, const std::vector<size_t>& links) {
 
 TEST(Addresses, N4250_AFrameForALaterStageNamesItsSender) {
   for (const auto& [reached, blame] :
-       {std::pair<std::vector<size_t>, std::string>{{}, "drop tagger>firewall or tagger"},
-        {{6}, "reroute firewall,ids,dpi or tagger"},
-        {{0, 2, 4, 6}, "reroute firewall,ids,dpi or tagger"}}) {
+       {std::pair<std::vector<size_t>, std::string>{{}, "drop tagger>firewall or tagger (minor)"},
+        {{6}, "reroute firewall,ids,dpi or tagger (minor)"},
+        {{0, 2, 4, 6}, "reroute firewall,ids,dpi or tagger (minor)"}}) {
     Routers chain;
     lead_to(chain, reached);
     chain.run(to_last_host);
@@ -272,36 +156,14 @@ TEST(Addresses, N4250_SoDoesOneThatARouterSends) {
     return hop == PlayedChain::kFirewall || hop == 2;
   };
   chain.run(to_router);
-  EXPECT_THAT(chain.blame(), ElementsAre("reroute ids,dpi or firewall"));
+  EXPECT_THAT(chain.blame(), ElementsAre("reroute ids,dpi or firewall (minor)"));
 }
 
-TEST(Addresses, N4250_SoDoesAFloodedBroadcastFrameThatIsNotForAnIpGroup) {
-  for (const bool is_ip : {true, false}) {
-    Routers chain;
-    chain.play = [&, routers = chain.play](size_t hop, const Datagram& datagram) {
-      if (hop == 0 && host_of(datagram) == kEveryone) chain.deliver(PlayedChain::kLastLink, datagram);
-      return routers(hop, datagram);
-    };
-    chain.run([&](Datagram datagram) {
-      if (!is_ip) packet::store_be16(&datagram[packet::kVxlanSize + 12], 0x88b5);
-      return to(kEveryone, std::move(datagram));
-    });
-    EXPECT_THAT(chain.blame(),
-                ElementsAre(is_ip ? "inject dpi>exit or tagger" : "reroute firewall,ids,dpi or tagger"));
-  }
-}
-
-TEST(Addresses, N4250_SoDoesACopyOfOneThatARouterDiscards) {
+TEST(Addresses, N4250_SoDoesAFloodedBroadcastFrameWithAPacketForOneHost) {
   Routers chain;
-  chain.play = [&, routers = chain.play](size_t hop, const Datagram& datagram) {
-    if (hop == 0 && host_of(datagram) == kEveryone) chain.deliver(4, datagram);
-    return routers(hop, datagram);
-  };
-  chain.run([](Datagram datagram) {
-    packet::store_be16(&datagram[packet::kVxlanSize + 12], 0x88b5);
-    return to(kEveryone, std::move(datagram));
-  });
-  EXPECT_THAT(chain.blame(), ElementsAre("drop dpi or tagger", "reroute firewall,ids or tagger"));
+  flood_to_exit(chain);
+  chain.run([](Datagram datagram) { return to(kEveryone, std::move(datagram)); });
+  EXPECT_THAT(chain.blame(), ElementsAre("inject dpi>exit or tagger (minor)"));
 }
 
 TEST(Addresses, N4250_ALinkThatDoesTheSameItselfIsBlamedAlone) {
@@ -355,7 +217,7 @@ TEST(Addresses, N4250_AFrameForAnotherGuestsPortNamesItsSender) {
   Ports chain;
   lead_to(chain, {6});
   chain.run(Ports::to_guest);
-  EXPECT_THAT(chain.blame(), ElementsAre("inject dpi>exit or tagger"));
+  EXPECT_THAT(chain.blame(), ElementsAre("inject dpi>exit or tagger (minor)"));
 }
 
 // Two segments may have routers of one address, as with VRRP.
@@ -385,8 +247,9 @@ TEST(Addresses, N4721_ABridgeMayPassAFloodedFrameThatIsForAnotherStage) {
 TEST(Addresses, N4722_ABroadcastMayBeFloodedToManyGuestsAndRouters) {
   Routers chain;
   chain.odd = [&](size_t hop, const Datagram& datagram) {
-    for (const size_t link : hop == 0 ? std::vector<size_t>{4, 6, 6, 6} : std::vector<size_t>())
-      chain.deliver(link, datagram);
+    for (uint16_t port = 0;
+         const size_t link : hop == 0 ? std::vector<size_t>{4, 6, 6, 6} : std::vector<size_t>())
+      chain.deliver(link, datagram, PlayedChain::kHopTime, port++);
     return false;
   };
   chain.run(broadcast_to({198, 18, 0, 255}), 1000);

@@ -66,9 +66,9 @@ class PlayedChain {
     }
   }
 
-  // Has a datagram come out of a hop.
-  void deliver(size_t hop, Datagram datagram, Nanos delay = kHopTime) {
-    world.after(delay, [=, this, datagram = std::move(datagram)] { arrive(hop + 1, datagram); });
+  // Has a datagram come out of a hop, at one of the next tap's ports.
+  void deliver(size_t hop, Datagram datagram, Nanos delay = kHopTime, uint16_t port = 0) {
+    world.after(delay, [=, this, datagram = std::move(datagram)] { arrive(hop + 1, datagram, port); });
   }
 
   // Does `task` again and again until `time` has passed.
@@ -114,6 +114,7 @@ class PlayedChain {
   }
 
   sim::Process& tap(size_t place) { return *taps_[place]; }
+  bool is_in_kernel(size_t place) const { return in_kernel(settings_at(place)); }
   MemoryLedger& ledger() { return ledger_; }
   MemoryLedger::Chain& saved() { return ledger_.chains[1]; }
 
@@ -184,11 +185,11 @@ class PlayedChain {
     }));
   }
 
-  void arrive(size_t point, const Datagram& datagram) {
+  void arrive(size_t point, const Datagram& datagram, uint16_t port = 0) {
     const tap::Side side = point > 0 && point % 2 == 0 ? tap::Side::kOut : tap::Side::kIn;
     SimTap* program = tap((point + 1) / 2).program<SimTap>();
-    if (in_kernel(settings_at((point + 1) / 2))) {
-      if (program != nullptr) watch((point + 1) / 2, side, datagram);
+    if (is_in_kernel((point + 1) / 2)) {
+      if (program != nullptr) watch((point + 1) / 2, side, datagram, port);
       leave(point, datagram);
     } else if (program != nullptr) {
       if (program->has_room(side)) program->receive(side, datagram);
@@ -199,11 +200,12 @@ class PlayedChain {
 
   const pb::Tap& settings_at(size_t place) const { return *taps_at(chain_, static_cast<int>(place)).front(); }
 
-  void watch(size_t place, tap::Side side, const Datagram& datagram) {
+  void watch(size_t place, tap::Side side, const Datagram& datagram, uint16_t port) {
     tap::Tap& witness = tap(place).program<SimTap>()->tap();
     const Ends ends = side == tap::Side::kIn ? parse_point(settings_at(place).points(0))->ends : Ends();
-    const tap::Arrival arrival{datagram, tap(place).now(),
-                               !kernel::reaches_plainly(ends, Bytes(datagram).subspan(packet::kVxlanSize))};
+    tap::Arrival arrival{datagram, tap(place).now(),
+                         !kernel::reaches_plainly(ends, Bytes(datagram).subspan(packet::kVxlanSize))};
+    arrival.point = port;
     if (place != kFirewall || !misses()) return witness.watch(side, {&arrival, 1}, arrival.time);
     const bool may_answer = side == tap::Side::kIn && (permissions_of(chain_.functions(0)) & kReject) != 0;
     witness.add_lapse(

@@ -1,0 +1,66 @@
+// How a CoarseVerifier goes by the taps' marks. A frame takes its mark through a hop in its name's note.
+#include "verify/coarse_verifier.h"
+
+namespace cw::verify {
+namespace {
+
+using decide::Excuse;
+using Loss = recover::MarkedFrames::Loss;
+
+// Above a packet's Marks, an entry's note has its Loss. An exit's may have one of these in its place.
+constexpr int kLossAt = std::countr_zero(unsigned{2 * kBackMark});
+constexpr uint8_t kUnlisted = 7;  // There was no room for its mark.
+constexpr uint8_t kHasLabel = 6;
+static_assert(kLossAt == 5 && static_cast<uint8_t>(Loss::kTalk) < kHasLabel);
+
+}  // namespace
+
+void CoarseVerifier::add_marks(const Source& source, tap::Tally& tally, Nanos offset, Nanos error) {
+  boost::unordered_flat_map<Digest, uint64_t> notes;
+  for (const tap::Marked& frame : tally.marked) {
+    // A witness's entry must not be dated after its exit.
+    const Nanos skew = source.id.point % 2 == 1 ? kSidesSkew : 0;
+    const bool is_listed =
+        marked_.add(source.id, frame, {frame.time + offset - error - skew, frame.time + offset + error});
+    const auto loss = static_cast<uint8_t>(recover::MarkedFrames::loss_of(frame.kind));
+    notes[frame.own.digest] = is_listed || source.id.point % 2 == 0 || loss != 0 ? loss : kUnlisted;
+    if (!is_listed && source.id.point % 2 == 1)
+      unlisted_until_ = std::max(unlisted_until_, frame.time + offset + error);
+  }
+  for (uint64_t& name : tally.names) {
+    if (const auto note = notes.find(name & kDigestMask); note != notes.end())
+      name |= note->second << (decide::Transit::kNoteAt + kLossAt);
+  }
+}
+
+std::optional<uint8_t> CoarseVerifier::note_of_extra(const Source& source, Time time, uint64_t name) {
+  const auto note = static_cast<uint8_t>(name >> decide::Transit::kNoteAt);
+  const int hop = source.id.point - 1;
+  if (note >> kLossAt != 0 && !Layout::is_function(hop) && time.lo <= unlisted_until_) return std::nullopt;
+  const Excuse excuse = marked_.for_extra(hop, {source.id, 0, time.lo, time.hi}, name & kDigestMask, now_);
+  if (excuse.kind == Excuse::kFree || excuse.kind == Excuse::kDoubted) return std::nullopt;
+  return (note & (2 * kBackMark - 1)) | (excuse.kind == Excuse::kNone ? 0 : kHasLabel << kLossAt);
+}
+
+// Takes off the drops that marks excuse. Returns whether the rest have a label.
+bool CoarseVerifier::weigh_marks(size_t index, Deeds& deeds) {
+  const uint8_t mark = deeds.note >> kLossAt;
+  if (deeds.kind != Kind::kDrop) return deeds.kind == Kind::kInject && mark == kHasLabel;
+  if (!Layout::is_function(index))
+    deeds.packets -= marked_.answers().lose_any({deeds.time.lo, deeds.time.hi}, deeds.packets);
+  const Excuse excuse =
+      marked_.for_loss(static_cast<int>(index), {}, mark == kUnlisted ? Loss::kUnexcused : Loss{mark});
+  if (excuse.kind == Excuse::kFree || excuse.kind == Excuse::kDoubted) deeds.packets = 0;
+  return excuse.kind == Excuse::kLabelled;
+}
+
+// Those before the checkpoint are for its core to tell.
+void CoarseVerifier::tell_unanswered() {
+  for (const decide::Finding& found : marked_.advance(now_)) {
+    if (found.seen.hi <= told_until_) continue;
+    const Deeds deeds{Kind::kInject, 0, std::max(found.counted, 1U), {found.seen.lo, found.seen.hi}};
+    found_.push_back({static_cast<size_t>(found.hop), deeds, 0, found.seen.lo, found.label.has_value()});
+  }
+}
+
+}  // namespace cw::verify
