@@ -27,6 +27,15 @@ void Copies::add(const Sighting& entry, Id id, bool ttl_counts) {
   entries.push_back({id, entry.lo, hi, entry.connection});
 }
 
+void Copies::put_lower_source_first() {
+  if (must != may || must < open || must + 1 >= size()) return;
+  Entry& first = entries[must];
+  Entry& second = entries[must + 1];
+  if (source_of(first.id).point >= source_of(second.id).point) return;
+  std::swap(first.id, second.id);
+  std::swap(first.connection, second.connection);
+}
+
 void Copies::trim() {
   assert(may <= must && must <= size() && open <= size());
   const uint32_t passed = std::min(may, open);

@@ -87,6 +87,9 @@ struct Copies {
   }
 
   void add(const Sighting& entry, Id id, bool ttl_counts);
+  // A link that skips a function may have led the oldest owed entry into it, so that it has entered again. An
+  // exit is then that later one's. The two change places, and keep their times.
+  void put_lower_source_first();
   // Lets go of the entries that all marks have passed, and the exits that no open entry can have been.
   void trim();
   void transfer(Archive& archive, Fates& fates, size_t hops);
