@@ -4,6 +4,7 @@
 #include "packet/checksum.h"
 #include "packet/group.h"
 #include "packet/layers.h"
+#include "packet/quote.h"
 #include "permit/recorded_options.h"
 #include "permit/scrubbing.h"
 #include "tap/link_talk.h"
@@ -14,8 +15,6 @@ namespace {
 
 using packet::Parsed;
 
-constexpr size_t kIcmpHeaderSize = 8;
-
 enum class Icmp : uint8_t { kOther, kTooBig, kExpired, kRefused, kReply, kRedirect, kAdvertisement };
 
 // A reply may come in fragments, of which only the first has a type.
@@ -24,7 +23,7 @@ Icmp icmp_of(const Parsed& packet) {
   if (packet.connection.proto != (is_ipv4 ? packet::kIcmp : packet::kIcmp6)) return Icmp::kOther;
   if (packet.fragment) return Icmp::kReply;
   const Bytes message = packet.body.subspan(packet.transport);
-  if (message.size() < kIcmpHeaderSize) return Icmp::kOther;
+  if (message.size() < packet::kIcmpHeaderSize) return Icmp::kOther;
   const uint8_t type = message[0];
   if (is_ipv4 ? type == 3 && message[1] == 4 : type == 2) return Icmp::kTooBig;
   if (type == (is_ipv4 ? 11 : 3)) return Icmp::kExpired;
@@ -32,10 +31,6 @@ Icmp icmp_of(const Parsed& packet) {
   if (is_ipv4 ? type == 0 || type == 14 : type == 129) return Icmp::kReply;
   if (type == (is_ipv4 ? 5 : 137)) return Icmp::kRedirect;
   return !is_ipv4 && type == 134 ? Icmp::kAdvertisement : Icmp::kOther;
-}
-
-Parsed quote_in(const Parsed& error) {
-  return packet::parse_body(error.body.subspan(error.transport + kIcmpHeaderSize), error.ether_type);
 }
 
 // An error goes to the sender of what it quotes.

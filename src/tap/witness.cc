@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "packet/quote.h"
+
 namespace cw::tap {
 
 using packet::TieKind;
@@ -248,9 +250,30 @@ void Witness::miss_unselected(uint64_t packets, Nanos time) {
   known_.unseen_until = time + packet::Forgotten::kMemory;
 }
 
+// Whether the chain leaves out any packet of the connection that it answers. A fragment has no ports, and one
+// of TCP gets its reset as soon as the rest has come.
+bool Witness::may_answer_unselected(const packet::Parsed& answer, Nanos time) const {
+  const bool is_reset = answer.connection.proto == packet::kTcp;
+  Connection answered = is_reset ? answer.connection : packet::quote_in(answer).connection;
+  if (!settings_.selection || answered.family == 0) return true;
+  answered.vlans = answer.connection.vlans;
+  const auto is_left_out = [&](const Connection& ends) {
+    return std::ranges::any_of(std::array{0, 1, 2, 3}, [&](int bits) {
+      const Traits traits{(bits & 1) != 0, (bits & 2) != 0};
+      return !settings_.selection->has(ends, traits) ||
+             !settings_.selection->has(packet::reversed(ends), traits);
+    });
+  };
+  if (is_left_out(answered)) return true;
+  answered.src_port = answered.dest_port = 0;
+  return (!is_reset || time <= known_.unseen_until - packet::Forgotten::kMemory + kLongestHold) &&
+         is_left_out(answered);
+}
+
 bool Witness::may_answer_unseen(Bytes frame, const packet::Digested& packet, Nanos time) {
   if (known_.unseen_answers == 0 || time > known_.unseen_until || packet.connection.family == 0 ||
-      !packet::Shape(packet::parse(frame)).may_be_answer())
+      !packet::Shape(packet::parse(frame)).may_be_answer() ||
+      !may_answer_unselected(packet::parse(frame), time))
     return false;
   --known_.unseen_answers;
   return true;

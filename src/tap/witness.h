@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/selector.h"
 #include "tap/absence_lister.h"
 #include "tap/flags_watch.h"
 #include "tap/logs.h"
@@ -34,6 +35,8 @@ class Witness {
     bool has_field_code = false;  // Names depend on that as on the key.
     size_t print = 0;     // Of the other settings that say which packets the leg logs, and by what names.
     uint8_t low_ttl = 0;  // A packet that leaves with more cannot die further down, but by a steep fall.
+    std::shared_ptr<const Selection>
+        selection;  // The chain's, if it holds for a packet as its answer shows it.
   };
 
   // What is known of the packets inside the function. Its legs share this, since an answer to a packet may
@@ -119,6 +122,7 @@ class Witness {
                        Segment segment);
   void tell_ties_of_lapses();
   void tie_to_unselected(Bytes frame, const packet::Digested& packet, Tied& tied, Nanos time) const;
+  bool may_answer_unselected(const packet::Parsed& answer, Nanos time) const;
   bool may_answer_unseen(Bytes frame, const packet::Digested& packet, Nanos time);
   void weigh_trailer(Bytes frame, Permissions allowed, Tied& tied, Nanos time);
   void tick_off(Digest entered, const packet::Digested& left, Nanos time, bool is_untied = false);

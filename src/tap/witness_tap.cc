@@ -28,6 +28,16 @@ uint8_t low_ttl_of(const pb::Chain& settings, size_t leg) {
   return std::min<size_t>(1 + kMostRouters * hops, UINT8_MAX);
 }
 
+// Null if an answer does not show how its packet was selected, since the function may have changed that.
+std::shared_ptr<const Selection> selection_of(const pb::Chain& settings, const pb::Function& function) {
+  const auto is_exception = [](const std::string& text) { return parse_selector(text)->excepted; };
+  const Permissions allowed = permissions_of(function);
+  if ((allowed & kRetag) != 0 ||
+      ((allowed & kRewrites) != 0 && std::ranges::any_of(settings.select(), is_exception)))
+    return nullptr;
+  return std::make_shared<Selection>(settings.select());
+}
+
 }  // namespace
 
 struct WitnessTap::WitnessChain : Chain {
@@ -73,7 +83,7 @@ std::unique_ptr<Tap::Chain> WitnessTap::begin(const pb::Chain& settings, const K
       own.push_back({settings.id(), settings.version(), index, leg.may_drop, leg.may_send,
                      permissions_of(function), key, had_a_log(settings) || watches, watches,
                      former ? std::optional(*former) : std::nullopt, rewrites_fields(settings),
-                     print_of(settings, leg), low_ttl_of(settings, index)});
+                     print_of(settings, leg), low_ttl_of(settings, index), selection_of(settings, function)});
     }
     ++index;
   }

@@ -243,5 +243,18 @@ TEST(Permissions, N3340_EachUnselectedPacketThatAWitnessMissedExplainsOnlyTwoAns
   EXPECT_EQ(chain.findings(), (PlayedChain::Counts{{"inject firewall", 3}}));
 }
 
+TEST(Permissions, Q21_NorAnyAnswerToAConnectionThatIsSelected) {
+  PlayedChain chain(1, {"reject"}, [](pb::Chain& settings) { settings.add_select("not tcp"); });
+  chain.world.run_for(40 * kSecond);
+  sim::Process& witness = chain.tap(PlayedChain::kFirewall);
+  witness.program<SimTap>()->tap().miss_unselected(1, 1000, witness.now());
+  for (uint32_t nth = 0; nth < 5; ++nth) {
+    const PlayedChain::Datagram datagram = PlayedChain::packet(nth, 123);
+    const Frame frame(datagram.begin() + packet::kVxlanSize, datagram.end());
+    chain.deliver(PlayedChain::kFirewall, wrapped(icmp_error(frame, "192.0.2.1")), nth * kSecond);
+  }
+  EXPECT_EQ(chain.findings(), (PlayedChain::Counts{{"inject firewall", 5}}));
+}
+
 }  // namespace
 }  // namespace cw::lab::permissions_test
