@@ -35,7 +35,7 @@
 // Mark 1 has one more number before its time, which is that of the last packet decided, and none after it.
 //
 // Checkpoint:
-// - format | 1 byte: 7
+// - format | 1 byte: 7, or from edition 6 on 8 if it has any part of that format
 // - the oldest settings version that a replay needs, and how many taps' clocks are noted
 // - if any: a moment on the mark's wall clock, the error, how long before that a standstill was found, or -1,
 //   and how far behind it the verifier's wall clock was; for each tap, the low 4 bytes of its boot id, and
@@ -85,6 +85,7 @@
 //   ahead | milliseconds from the count's present, or else the core's. Without the list, none was told in 4
 //   s.
 // - from format 7, what earlier MACs taught of the path | a text, as `MacReader::lesson_before` writes it
+// - in format 8, the answers that wait for a loss | as `recover::Answers::Saved` writes them
 //
 // Notes:
 // - which parts follow | 1 byte: 1 findings, 2 policy drops, 4 a doubt, 16 counts; 8 says that a packet was

@@ -100,9 +100,9 @@ TEST(Checkpoint, FormatSixHasLeftoversWithNoSelectors) {
 }
 
 TEST(Checkpoint, ALaterFormatIsRefusedByName) {
-  const Result<Checkpoint> later = decode_checkpoint("\x08");
+  const Result<Checkpoint> later = decode_checkpoint("\x09");
   ASSERT_FALSE(later);
-  EXPECT_THAT(later.error().message, testing::HasSubstr("format 8"));
+  EXPECT_THAT(later.error().message, testing::HasSubstr("format 9"));
 }
 
 TEST(Mark, KeepsTheTimeThatWasWasted) {
