@@ -15,15 +15,18 @@ size_t Counter::owed_before(Nanos time) const {
   return count;
 }
 
-// Copies of one packet stay while they are few, since a filter cannot tell a stream from its own past. So does a
-// packet that a finding is about to name.
-Counter::Abridgement Counter::take_entries(size_t most_copies, Fates& fates, Output& out) {
+// Copies of one packet stay while they are few, since a filter cannot tell a stream from its own past. So
+// does a packet that a finding is about to name.
+Counter::Abridgement Counter::take_entries(size_t most_copies, Tick& tick) {
   Abridgement taken;
-  const auto give_up = [&](Id id) { fates.release(id, ending(Fate::kGap, kOverCap), out); };
-  const auto take = [&](const Names& names, Source source, Nanos lo, Nanos hi, uint32_t owed, bool has_copies) {
+  const auto give_up = [&](Id id) { tick.fates.release(id, ending(Fate::kGap, kOverCap), tick.out); };
+  const auto take = [&](const Names& names, Source source, Nanos lo, Nanos hi, uint32_t owed,
+                        bool has_copies) {
     taken.names.emplace_back(name_of(names), has_copies);
     taken.entered_by = std::max(taken.entered_by, hi);
-    if (!rules_.owes(lo, hi)) return;
+    if (!rules_.owes(lo, hi) ||
+        (tick.excuses != nullptr && tick.excuses->would_excuse(hop_, source, names.digest)))
+      return;
     const uint64_t way = names.envelope & rules_.way;
     auto debt = std::ranges::find(taken.debts, way, &Unnamed::Debt::way);
     if (debt == taken.debts.end()) debt = taken.debts.insert(debt, {source, way, hi, hi});
@@ -43,11 +46,13 @@ Counter::Abridgement Counter::take_entries(size_t most_copies, Fates& fates, Out
   for (const auto& [key, copies] : classes_) copies_inside += copies.entered > 1 ? copies.size() : 0;
   erase_if(classes_, [&](const auto& each) {
     const auto& [key, copies] = each;
-    if ((copies.entered > 1 && copies_inside <= most_copies) || (copies.suspects > 0 && owes(copies))) return false;
+    if ((copies.entered > 1 && copies_inside <= most_copies) || (copies.suspects > 0 && owes(copies)))
+      return false;
     for (uint32_t index = copies.open; index < copies.size(); ++index) give_up(copies.entries[index].id);
     uint32_t owed = copies.size() - std::min(copies.must + copies.traced, copies.size());
     // Each class of copies may use all of a gap's count.
-    if (copies.entered > 1 && (copies.born <= exit_gaps_.widest().until || !owes(copies) || !unnamed_.add_copies(key, owed)))
+    if (copies.entered > 1 &&
+        (copies.born <= exit_gaps_.widest().until || !owes(copies) || !unnamed_.add_copies(key, owed)))
       owed = 0;
     take(copies.names, copies.source, copies.born, copies.entries.back().hi, owed, copies.entered > 1);
     inside_ -= copies.size();
@@ -56,11 +61,13 @@ Counter::Abridgement Counter::take_entries(size_t most_copies, Fates& fates, Out
   return taken;
 }
 
-// An extra packet waits until the entry is overdue that it may be the altered form of, so those may be as many.
+// An extra packet waits until the entry is overdue that it may be the altered form of, so those may be as
+// many.
 void Counter::take_altered(uint8_t instance, Abridgement& taken, Teller& teller) const {
   boost::unordered_flat_map<uint32_t, Few<uint8_t>> debts_by_connection;
   teller.give_up_extras([&](const Half& extra) {
-    if (extra.hop != hop_ || (kind_ == Hop::kFunction && extra.seen.source.instance != instance)) return false;
+    if (extra.hop != hop_ || (kind_ == Hop::kFunction && extra.seen.source.instance != instance))
+      return false;
     for (const auto& [connection, debt] : std::exchange(taken.connections, {}))
       debts_by_connection[connection].push_back(debt);
     Few<uint8_t>& debts = debts_by_connection[rules_.translates() ? 0 : extra.names.connection];
@@ -73,11 +80,13 @@ void Counter::take_altered(uint8_t instance, Abridgement& taken, Teller& teller)
   });
 }
 
-void Counter::abridge(uint8_t instance, Room room, const Teller& whole, const NextName& next_name, Tick& tick) {
-  Abridgement taken = take_entries(room.copies, tick.fates, tick.out);
+void Counter::abridge(uint8_t instance, Room room, const Teller& whole, const NextName& next_name,
+                      Tick& tick) {
+  Abridgement taken = take_entries(room.copies, tick);
   if (taken.names.empty()) return;
   const size_t names = taken.names.size() * (next_name ? 2 : 1);
-  forgotten_.open(names, std::min(8 * static_cast<double>(room.filter_bytes) / static_cast<double>(names), Forgotten::kBits));
+  forgotten_.open(names, std::min(8 * static_cast<double>(room.filter_bytes) / static_cast<double>(names),
+                                  Forgotten::kBits));
   for (const auto& [name, has_copies] : taken.names)
     add_to_filter(name, taken.entered_by + longest_hold(), 0, next_name);
   if (taken.debts.empty()) return;
@@ -105,7 +114,8 @@ void Counter::pay_unnamed(uint64_t name, uint64_t key, const Sighting& exit, Cop
   if (copies == nullptr || copies->must == copies->size()) {
     if (in_filter || recall_.has(name)) unnamed_.pay(way);
   } else {
-    unnamed_.pay_by_twin(key, {copies->source, way, copies->entries.back().lo, copies->entries.back().hi}, in_filter);
+    unnamed_.pay_by_twin(key, {copies->source, way, copies->entries.back().lo, copies->entries.back().hi},
+                         in_filter);
   }
   // Its entry is not vouched for by what may be another's exit.
   if (copies != nullptr) copies->spoilt |= in_filter;
@@ -120,7 +130,9 @@ void Counter::expire_unnamed(Nanos bound, Tick& tick) {
     half.to = tick.now;
     half.near_gap = since <= gaps.until;
     const bool is_echo = kind_ == Hop::kMirror;  // Its link's may be among the unnamed too.
-    const bool is_owed = rules_.owes(since, debt.hi) && since > gaps.unbounded_until && !(half.near_gap && rules_.recuts);
+    const bool is_owed =
+        rules_.owes(since, debt.hi) && since > gaps.unbounded_until && !(half.near_gap && rules_.recuts);
+    if (tick.excuses != nullptr) tick.excuses->lose_unnamed(hop_, half.seen, debt.packets);
     uint32_t missing = is_owed ? debt.packets : 0;
     if (half.near_gap) missing -= tick.teller.pay_unnamed(half, missing);
     const uint32_t altered = std::min(missing, debt.altered);

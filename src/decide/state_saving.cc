@@ -54,6 +54,7 @@ std::vector<Doubt> Core::State::save_newest(Archive& archive, const Kept& kept) 
   if (!kept.crowded.empty()) {
     whole_fates = fates;
     Tick tick{now, fates, teller_, out, strangers_};
+    tick.excuses = excuses;
     const Counter::Room room{kept.copies, kept.filter_bytes / 2 / kept.crowded.size()};
     for (const Where& where : kept.crowded) counters_.at(where).abridge(where.second, room, teller, next_name, tick);
     for (auto& [where, counter] : counters_ | std::views::reverse) counter.resolve(tick);

@@ -244,14 +244,26 @@ Excuse MarkedFrames::for_loss(int hop, decide::Source entry, Loss loss) const {
                                                                    : Excuse();
 }
 
+const MarkedFrames::Passes* MarkedFrames::passes_at(decide::Source source, uint64_t digest) const {
+  const auto found = packets_.find(digest);
+  if (found == packets_.end()) return nullptr;
+  const auto at = std::ranges::find(found->second->passes, source, &Passes::source);
+  return at != found->second->passes.end() ? &*at : nullptr;
+}
+
+bool MarkedFrames::would_excuse(int hop, decide::Source entry, uint64_t digest) const {
+  const Passes* own = passes_at(entry, digest);
+  return own != nullptr && for_loss(hop, entry, loss_of(own->kind)).kind != Excuse::kNone;
+}
+
+void MarkedFrames::lose_unnamed(int hop, const decide::Seen& entries, uint32_t packets) {
+  if (is_wanted_ && hop % 2 == 0) add_hidden({entries.lo, entries.hi}, packets);
+}
+
 Excuse MarkedFrames::for_missing(int hop, const decide::Seen& entry, uint64_t digest, Nanos now) {
   if (!is_wanted_) return {};
   catch_up(now);
-  const Passes* own = nullptr;
-  if (const auto found = packets_.find(digest); found != packets_.end()) {
-    const auto at = std::ranges::find(found->second->passes, entry.source, &Passes::source);
-    if (at != found->second->passes.end()) own = &*at;
-  }
+  const Passes* own = passes_at(entry.source, digest);
   const bool is_changeable = own != nullptr && own->kind == kChangeable;
   if (hop % 2 == 0 && answers_.lose(entry, is_changeable ? own->about : std::array{digest, digest}))
     return excuse_of(Excuse::kDoubted, entry.source, Reason::kUncheckedChange);

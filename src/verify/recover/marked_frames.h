@@ -44,7 +44,9 @@ class MarkedFrames : public decide::Excuses {
 
   decide::Excuse for_extra(int hop, const decide::Seen& exit, uint64_t digest, Nanos now) override;
   decide::Excuse for_missing(int hop, const decide::Seen& entry, uint64_t digest, Nanos now) override;
-  // The second in two steps, for a count, which has no names of what is missing.
+  bool would_excuse(int hop, decide::Source entry, uint64_t digest) const override;
+  void lose_unnamed(int hop, const decide::Seen& entries, uint32_t packets) override;
+  // for_missing() in two steps, for a count, which has no names of what is missing.
   decide::Excuse for_loss(int hop, decide::Source entry, Loss loss) const;
   Answers& answers() { return answers_; }
   const Answers& answers() const { return answers_; }
@@ -108,6 +110,7 @@ class MarkedFrames : public decide::Excuses {
   };
 
   void catch_up(Nanos now);
+  const Passes* passes_at(decide::Source source, uint64_t digest) const;
   Packet& packet_of(uint64_t name, uint64_t former, Nanos time);
   static Passes& passes_of(Packet& packet, decide::Source source, const tap::Marked& frame);
   void count(decide::Source source, const Queued& queued);
