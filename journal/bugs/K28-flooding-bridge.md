@@ -1,29 +1,22 @@
-# K28: a bridge that floods a chain's first packets, or wiring that differs from the settings during a change, reads as tampering
+# K28: a bridge that floods a chain's first packets raised a critical incident
 
-Status: not a bug
+Status: fixed
+Class: WRONG
 
-**Found by.** The project's own manual, which states it as a limit.
+**Found by.** The project's own manual, which stated it as a limit.
 
 **How it showed.** With one bridge for all links, and no entry for the function's address, the first packets also reach the exit directly.
 
-**Cause.** The findings are true. A copy of the packet has passed the exit's point without passing the function, which is what an attack on the links looks like.
+**Why it was closed before.** Four models agreed that it was no bug. The copy really reaches the exit without its function, a receiver that listens to all gets it, and a bridge that floods by habit leaves the same logs as one that floods by malice.
+That is why it is still told. But the brief now says that an honest switch may raise no critical incident.
 
-**Fix.** None. We think that it is no bug: the requirements let links "copy or redirect any packet" only as the untrusted party, and promise 4 judges by the deed "whatever the motive". To forgive a
-copy with the wrong Ethernet address would let a link leak packets to a receiver that listens to all. The guide says to give the bridge static entries.
+**Cause.** No log said that the copy was addressed to another than whoever is behind that point.
 
-**Review.** A second developer (a model), who wrote none of that code, agrees that it is no bug. The requirements name the "virtual switches between taps" as untrusted, and list copying and redirecting among their deeds.
-A flooded frame really reaches the exit without its function, and a receiver that listens to all gets it. Promise 4 forbids only that jitter, lost state and ChainWitness's own troubles read as tampering, and this is none
-of them. The same holds for wiring that differs from the settings: those packets did not pass the functions that the tenant was told they would.
+**Fix.** The exit marks a frame that is addressed to another stage. Where its points have no `mac`, it marks one that another of its points has had within 10 ms, once for each point. Such a copy is an `inject` with the label `switched`,
+unless a link above has lost the packet itself; see [the marks](../marking-frames.md). A copy that reaches another instance of the exit has that label on a switched link, as in a migration.
 
-A third, a reviewer (a model), agrees too. The taps see the same packets whether a bridge floods by habit or by malice, so no rule can forgive one and tell the other. If the wiring differs from the settings only because
-ChainWitness is itself still applying a change, that is its own trouble, and such a finding would be a bug. The script does not show that.
+**Cost.** A link that leaks packets under an address which the receiver does not take is minor. It could always do so untold, with an address that nobody has. An exit with several points and no `mac` looks each packet up in a table of 1.5 kB. A chain of edition 5 has no marks, so this holds once the upgrade is finished.
 
-A fourth, also a model, judged it against the brief, and agrees. Its first paragraph wants a tenant told when packets were "injected or sent around a function". "Who is trusted" says that "the links and virtual switches between taps are
-not trusted: they may read, drop, alter, copy, delay or redirect any packet". A count at the exit's port shows that the findings are exactly the copies that the bridge made.
+Wiring that differs from the settings is still tampering: those packets did not pass the functions that the tenant was told they would. A reviewer (a model) removed and unwired a function in twelve runs with paused or cut-off nodes, and none read `reroute`.
 
-That reviewer also tried the third's doubt on the real programs. A function was removed, and unwired a second after the command returned, while the verifier, a tap, or several of them were paused (ten runs), or their whole server
-was cut off from the ledgers (two). None read `reroute`: a time under old settings is `unverifiable`. Inserting a function was not tried.
-
-**Test.** `tests/bugs/kernel/flooding_bridge_reads_as_tampering.py` wants each flooded copy told, and nothing else. `removed_function_reads_as_reroute.py` has the server that is cut off.
-
-**Cost.** None.
+**Test.** `Marks.K28_*`. `tests/bugs/kernel/flooding_bridge_reads_as_tampering.py` wants each flooded copy told with its label, and nothing else. `removed_function_reads_as_reroute.py` has the server that is cut off.

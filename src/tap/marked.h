@@ -14,7 +14,7 @@ struct Marked {
     kGroup,          // Sent to a group. `about` tells it from the same packet after a router.
     kElsewhere,      // Addressed past its next stage, or to everyone though its packet is for one host.
     kUnforwardable,  // From nobody, to an address for one link, or with a broken IP header.
-    kSwitchs,        // A router's advertisement or redirect, or a copy of another stage's frame at the exit.
+    kSwitchs,        // A router's advertisement or redirect, or an exit's copy of a frame for another.
     kTalk,           // ARP or its IPv6 kin, where those are logged.
     kAnswer,         // An error, reset or echo. `about` is the tag that it answers, or kAnyConnection.
     kExpiry,         // The same, if it says that a TTL has run out.

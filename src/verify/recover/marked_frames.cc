@@ -181,6 +181,15 @@ Excuse MarkedFrames::for_copy(Packet& packet, const decide::Seen& exit) {
   return {};
 }
 
+Excuse MarkedFrames::for_switchs(Packet& packet, const decide::Seen& exit) {
+  for (Passes& each : packet.passes) {
+    if (each.source != exit.source || each.kind != kSwitchs || each.explained == each.frames) continue;
+    ++each.explained;
+    return excuse_of(Excuse::kLabelledCopy, exit.source);
+  }
+  return {};
+}
+
 // A frame that was addressed to this stage bears no mark here. It may come once for each that was sent.
 Excuse MarkedFrames::for_unmarked(Packet& packet, int hop, const decide::Seen& exit, uint64_t digest) {
   if (packet.is_blanked) return await({hop, exit, true, {digest, digest}});
@@ -218,7 +227,7 @@ Excuse MarkedFrames::for_extra(int hop, const decide::Seen& exit, uint64_t diges
     case kUnforwardable:
       return {};
     case kSwitchs:
-      return excuse_of(Excuse::kLabelledCopy, exit.source);
+      return for_switchs(packet, exit);
     case kTalk:
       ++link_talk_;
       return {Excuse::kFree};

@@ -118,6 +118,7 @@ class MarkedFrames : public decide::Excuses {
   static bool has_origin(const Packet& packet);
   static decide::Source sender_of(const Packet& packet);
   static decide::Excuse for_copy(Packet& packet, const decide::Seen& exit);
+  static decide::Excuse for_switchs(Packet& packet, const decide::Seen& exit);
   decide::Excuse for_unmarked(Packet& packet, int hop, const decide::Seen& exit, uint64_t digest);
   decide::Excuse await(const Answers::Answer& answer);
 

@@ -1,5 +1,5 @@
 """Both links are one bridge, which has not learned the function's address. It floods the first packets to the exit too.
-Each such copy has really gone around the function, and must be told. Nothing else may be.
+Each such copy has really gone around the function, and must be told as minor. Nothing else may be told.
 
 With --control the bridge has a static entry for the function.
 """
@@ -35,6 +35,7 @@ def test():
     found, copies = findings(verdicts), int(sh("nft list counter netdev count copies").split("packets")[1].split()[0])
     assert CONTROL or copies > 0, "the bridge did not flood"
     wrong = found != ({"inject at fw>exit": copies} if copies else {})
+    wrong |= any(not each.get("switched") for verdict in verdicts for each in verdict.get("findings", []))
     return wrong, f"{copies} copies reached the exit; verdicts {tally(verdicts)}, findings {found}"
 
 

@@ -71,6 +71,10 @@ class Marks : public testing::TestWithParam<Path> {
   }
 
   static void routed(pb::Chain& settings) { settings.set_exit_routed(true); }
+  static void without_macs(pb::Chain& settings) {
+    for (int stage = 1; stage <= exit_stage(settings); ++stage)
+      mutable_taps_at(settings, stage).front()->set_points(0, "in:tx");
+  }
   static void switched(pb::Chain& settings) { settings.set_exit_switched(true); }
 
   // The packets that were told, with sequels, as "tampering", "drop" and "minor".
@@ -231,6 +235,17 @@ TEST_P(Marks, K28_ACopyOfAnotherStagesFrameAtTheExitIsMinor) {
   EXPECT_THAT(told(to_router), ElementsAre(Pair("minor", kOdd)));
 }
 
+TEST_P(Marks, K28_SoIsOneAtEachOtherPointOfAnExitThatBridges) {
+  Routers& flooding = chain([](pb::Chain& settings) {
+    without_macs(settings);
+    settings.mutable_exit()->add_points("other:tx");
+  });
+  on_last_link([&](const Datagram& datagram) {
+    for (const uint16_t port : {0, 1, 1}) flooding.deliver(kLastLink, datagram, PlayedChain::kHopTime, port);
+  });
+  EXPECT_THAT(told(to_router), ElementsAre(Pair("minor", kOdd), Pair("tampering", kOdd)));
+}
+
 TEST_P(Marks, V906_OneErrorMayAnswerEachLostPacket) {
   Routers& narrow = chain();
   on_last_link([&](const Datagram& datagram) { narrow.deliver(kLastLink, error_about(datagram, 3)); });
@@ -340,10 +355,7 @@ TEST_P(Marks, V907_ARouterMayRecordItsAddress) {
 
 // No point has a `mac`, so ARP is logged.
 TEST_P(Marks, V908_V913_ALinkMayMakeAndAbsorbArp) {
-  Routers& bridged = chain([](pb::Chain& settings) {
-    for (int stage = 1; stage <= exit_stage(settings); ++stage)
-      mutable_taps_at(settings, stage).front()->set_points(0, "in:tx");
-  });
+  Routers& bridged = chain(without_macs);
   const auto arp = [](Datagram datagram, uint8_t operation) {
     datagram.resize(packet::kVxlanSize + 60);
     std::ranges::copy(std::array<uint8_t, 10>{8, 6, 0, 1, 8, 0, 6, 4, 0, operation},
