@@ -81,6 +81,7 @@ if(CMAKE_BUILD_TYPE STREQUAL "Fuzz")
   target_link_libraries(fuzzer cw_models -fsanitize=fuzzer)
 endif()
 
+target_link_libraries(decide_tests cw_verify)  # Its stories are counted too.
 add_dependencies(captures_tests chainwitness)
 add_dependencies(live_tests chainwitness-lab)
 add_dependencies(setup_tests chainwitness-next)

@@ -1,5 +1,9 @@
 #include "tests/decide/script.h"
 
+#include <gtest/gtest.h>
+
+#include "tests/decide/count.h"
+
 namespace cw::decide::test {
 
 size_t Outcome::false_vouches() const {
@@ -92,6 +96,11 @@ Outcome Script::play() {
   };
   Outcome outcome{test::play(story, random)};
   outcome.got = decide(logs_of(outcome.truth, knowledge, random), plan, random);
+  if (plan.caps.inside < Caps().inside) return outcome;  // Past its caps a core says less.
+  // A count tells both halves of a change or a detour, and never accuses where the core would not.
+  uint64_t shown = 0;
+  for (const Finding& found : outcome.got.shown()) shown += std::max(found.counted, 1U);
+  EXPECT_LE(told_by_count(story, outcome.truth).value_or(0), 2 * shown);
   return outcome;
 }
 
