@@ -15,3 +15,4 @@ One chain's record can still outgrow a message. That is V606.
 **Cost.** A field of edition 6. In the script the gateway serves again after 1.2 s.
 
 **Test.** `LongLists.V602_*`, and `tests/bugs/ledger/many_tenants_settings_lock_out_gateways.py`.
+The script takes 35 s of several cores, so CI runs only the first.

@@ -114,7 +114,7 @@ Result<int> apply_file(OperatorClient& client, const std::string& path, ApplyOpt
     batch.set_wait(options.wait);
     batch.set_allow_absent(options.allow_absent);
     batch.set_dry_run(options.dry_run);
-    if (!batch.chains().empty() && !options.if_version.empty()) batch.set_if_version(options.if_version);
+    if (!batch.chains().empty()) batch.set_if_version(options.if_version);
     repeat_tenants(new_tenants, batch);
     answer = client.ask<pb::ChangeAnswer>("POST", "apply", &batch);
     for (auto waited = kClosingStep; waited <= kClosingPatience && awaits_closing(answer);

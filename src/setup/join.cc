@@ -156,14 +156,21 @@ Status check_chains_go_on(const DataFolder& data, const NodeSettings& former, co
     const bool is_moved = next != nullptr && control::has_inline_tap(chain) &&
                           next->spec().packet_address() != former.spec().packet_address();
     if (chain.removed() || (next != nullptr && !is_moved)) continue;
-    return fail(
-        Code::kConflict,
-        "the token {} '{}', which runs chain {}/{} here. Invite the server again with --host {} --nodes "
-        "{}={}:{}, or if that node is to end, take it out of {}",
-        is_moved ? "moves" : "leaves out", former.name, chain.tenant(), chain.name(), former.host,
-        former.name, role_name(former.role), former.port, data.settings().string());
+    return fail(Code::kConflict, "the token {} '{}', which runs chain {}/{} here",
+                is_moved ? "moves" : "leaves out", former.name, chain.tenant(), chain.name());
   }
   return {};
+}
+
+Error with_advice(const Error& refusal, const DataFolder& data, const Settings& former) {
+  std::vector<std::string> nodes;
+  nodes.reserve(former.nodes.size());
+  for (const NodeSettings& node : former.nodes)
+    nodes.push_back(fmt::format("{}={}:{}", node.name, role_name(node.role), node.port));
+  return fail(
+      refusal.code,
+      "{}. Invite the server again with --host {} --nodes {}, or if that node is to end, take it out of {}",
+      refusal.message, former.nodes.front().host, fmt::join(nodes, ","), data.settings().string());
 }
 
 Result<std::string> settings_for(const DataFolder& data, const pb::Identity& holder) {
@@ -181,7 +188,8 @@ Result<std::string> settings_for(const DataFolder& data, const pb::Identity& hol
   }
   for (size_t i = 0; former && i < former->nodes.size(); ++i) {
     const NodeSettings& node = former->nodes[i];
-    if (Status kept = check_chains_go_on(data, node, next.find(node.name)); !kept) return kept.error();
+    if (Status kept = check_chains_go_on(data, node, next.find(node.name)); !kept)
+      return with_advice(kept.error(), data, *former);
   }
   return format_nodes(next.nodes, {});
 }

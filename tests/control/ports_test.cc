@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "control/commands.h"
+#include "join.pb.h"
 #include "survey.pb.h"
 #include "tap/pull.h"
 #include "tests/control/operator_fixture.h"
@@ -67,15 +68,22 @@ class Ports : public OperatorApi {
   Json apply(const pb::ChainSpec& spec, const std::string& version) {
     pb::ApplySpecs specs;
     *specs.add_chains() = spec;
-    if (!version.empty()) specs.set_if_version(version);
+    specs.set_if_version(version);
     return json({"POST", "apply", node::to_json(specs)});
   }
 
   static constexpr ChainId kChain = 4;
 };
 
-TEST_F(Ports, V502_AnEmptyVersionIsRefused) {
-  EXPECT_THAT(outcome({"POST", "apply", R"({"if_version": ""})"}), HasSubstr("`if_version` is empty"));
+// The command line of 0.7.0 sends every field.
+TEST_F(Ports, N8044_AnEmptyVersionChecksNothing) {
+  EXPECT_EQ(json({"POST", "apply", R"({"tenants": [{"name": "new"}], "if_version": ""})"}).value("error", ""),
+            "");
+}
+
+// A gateway of 0.7.0 refuses one that it does not know.
+TEST(AnInvitation, N8043_NamesNoLaterFieldUnlessThatIsSet) {
+  EXPECT_THAT(node::to_json(pb::InviteRequest()), testing::Not(HasSubstr("capacity_pps")));
 }
 
 TEST_F(Ports, UnderChurnEachServerHasItsOwnRowsAndTheSettingsStay) {

@@ -152,7 +152,7 @@ def scene(f):
         settings.write("memory_mib = 777\n")
     # V501: the backup lacks the server, and only its own disk shows what a token would take from it.
     refuses(join(invite("s7", "--host", NEW, "--nodes", "exit,verifier"), "s7"), "leaves out 'tagger-s7'")
-    assert join(invite("s7", "--host", NEW, "--capacity-pps", "900"), "s7").returncode == 0
+    assert join(invite("s7", "--nodes", "tagger,witness", "--capacity-pps", "900"), "s7").returncode == 0
     assert "memory_mib = 777" in pathlib.Path("s7/chainwitness.toml").read_text()
     start_and_watch()
 

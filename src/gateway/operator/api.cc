@@ -205,8 +205,6 @@ void OperatorApi::add_chain_routes(http::Router& router) {
                if (Status parsed = from_json(request.body, specs); !parsed) return parsed;
                if (!specs.nodes().empty())
                  return fail(Code::kInvalid, "nodes register themselves when they start");
-               if (specs.has_if_version() && specs.if_version().empty())
-                 return fail(Code::kInvalid, "`if_version` is empty; give a version, or leave it out");
                for (pb::TenantSpec& tenant : *specs.mutable_tenants()) give_token(tenant, change.tokens);
                return {};
              }));
