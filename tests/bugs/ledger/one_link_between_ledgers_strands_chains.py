@@ -7,6 +7,8 @@ verifier is killed. A spare must take its chain within seconds (O17), so that th
 The control cuts the link between two other ledger machines instead.
 """
 
+# Fixed: V601
+
 import time
 
 from harness import CONTROL, Cluster, Follower, Traffic, chain_text, main, wait, wait_for

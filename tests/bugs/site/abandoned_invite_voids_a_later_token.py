@@ -8,6 +8,8 @@ Control: the abandoned request is `rotate-token` of a tenant, which takes the pa
 made.
 """
 
+# Fixed: V503
+
 import json
 import os
 import signal

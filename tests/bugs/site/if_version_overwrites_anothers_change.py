@@ -7,6 +7,8 @@ and the first worker removes it and adds it again with its edit.
 Control: the chain is live from the start, and the first worker only applies its edit.
 """
 
+# Fixed: V502
+
 import sys
 
 from harness import CONTROL, kernel_chain, main, network, wait_for

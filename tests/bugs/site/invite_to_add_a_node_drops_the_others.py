@@ -10,6 +10,8 @@ install.md advises for a server that was off for over a week.
 Control: the invitation lists every node that the server has.
 """
 
+# Fixed: V501
+
 import sys
 import time
 

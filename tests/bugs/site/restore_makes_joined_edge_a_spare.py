@@ -8,6 +8,8 @@ server's chain, and so its key, is given to s1.
 Control: the same, with no restore.
 """
 
+# Fixed: V509
+
 import os
 import signal
 import time
