@@ -119,6 +119,19 @@ bool NetworkRig::passes(int stage, const Connection& packet, bool back) const {
   return !stages_[stage].mirror && stages_[stage].selection.has(packet, {back});
 }
 
+// As a tagger in the kernel does.
+static void tell_of_removal(SimTap& tagger, Nanos now) {
+  tagger.tap().add_lapse({tap::Lapse::Kind::kRemoved, tap::Side::kIn, now, now + 3600 * kSecond, 0, kChain});
+}
+
+// As a replica of group 0 would date a change for the verifier.
+pb::Chain::Made NetworkRig::made_now() const {
+  pb::Chain::Made made;
+  made.set_after(verifier_->now() - 75 * kMillisecond);
+  made.set_by(verifier_->now());
+  return made;
+}
+
 sim::Process& NetworkRig::tap(int stage, int instance) {
   sim::Process*& process = taps_[{stage, instance}];
   if (process != nullptr) return *process;
@@ -131,6 +144,7 @@ sim::Process& NetworkRig::tap(int stage, int instance) {
     pb::Chain settings = as_told_to(node_at(stage, instance), settings_);
     settings.set_remembered(std::exchange(remembered, true));
     program->set_chain(settings);
+    if (stage == 0 && settings.removed()) tell_of_removal(*program, booted.now());
     return program;
   };
   process = &world_.add(node_at(stage, instance) + ":1", boot);
@@ -157,7 +171,9 @@ void NetworkRig::publish(Nanos verifier_lag) {
 void NetworkRig::list(int stage, const std::vector<int>& instances, Nanos verifier_lag) {
   set_instances(stage, instances);
   settings_.set_instances_version(settings_.instances_version() + 1);
+  *settings_.mutable_made() = made_now();
   publish(verifier_lag);
+  settings_.clear_made();
 }
 
 void NetworkRig::change(const std::function<void(pb::Chain&)>& edit, Nanos verifier_lag) {
@@ -175,11 +191,12 @@ void NetworkRig::set_deaf(int stage, int instance, bool is_deaf) {
 
 void NetworkRig::remove() {
   settings_.set_removed(true);
+  settings_.set_removed_at(ledger_.now());
+  *settings_.mutable_removal_made() = made_now();
   publish(0);
   for (const pb::Tap* listed : taps_at(settings_, 0)) {
     sim::Process& tagger = tap(0, static_cast<int>(listed->instance()));
-    tagger.program<SimTap>()->tap().add_lapse(
-        {tap::Lapse::Kind::kRemoved, tap::Side::kIn, tagger.now(), tagger.now() + 3600 * kSecond, 0, kChain});
+    tell_of_removal(*tagger.program<SimTap>(), tagger.now());
   }
 }
 

@@ -125,6 +125,7 @@ class NetworkRig {
   int choose(int stage, const Flight& flight) const;
   void set_instances(int stage, const std::vector<int>& instances);
   void publish(Nanos verifier_lag);
+  pb::Chain::Made made_now() const;
   static Offer offer_of_deed(size_t number, bool back);
   Flight make_flight(const Offer& offer);
   void send(const Flight& flight);

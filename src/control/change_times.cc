@@ -36,28 +36,35 @@ void ChangeTimes::on_applied(const ClusterState& state, Nanos now) {
       if (change.revision() > before) times.try_emplace(change.time(), Made{current_at_, now});
     }
     std::erase_if(times, [&](const auto& each) {
-      return each.first != record.chain().changed_at() &&
+      return each.first != record.chain().changed_at() && each.first != record.chain().removed_at() &&
              std::ranges::count(record.earlier(), each.first, &pb::Chain::changed_at) == 0;
     });
-    if (record.earlier().empty()) made_.erase(next->second);
+    if (record.earlier().empty() && !state.closing().contains(next->second)) made_.erase(next->second);
   }
 }
 
 void ChangeTimes::tell(pb::SyncUpdate& update, Nanos now) const {
   for_each_settings(update, [&](pb::Chain& chain) {
     const auto times = made_.find(chain.id());
-    if (times == made_.end() || !times->second.contains(chain.changed_at())) return;
-    const Made made = times->second.at(chain.changed_at());
-    chain.mutable_made()->set_after(made.after - now);
-    chain.mutable_made()->set_by(made.by - now);
+    if (times == made_.end()) return;
+    const auto fill = [&](Nanos date, pb::Chain::Made& made) {
+      made.set_after(times->second.at(date).after - now);
+      made.set_by(times->second.at(date).by - now);
+    };
+    if (times->second.contains(chain.changed_at())) fill(chain.changed_at(), *chain.mutable_made());
+    if (chain.removed_at() != 0 && times->second.contains(chain.removed_at()))
+      fill(chain.removed_at(), *chain.mutable_removal_made());
   });
 }
 
 void place_change_times(pb::SyncUpdate& update, Nanos asked_at, Nanos now) {
+  const auto place = [&](pb::Chain::Made& made) {
+    made.set_after(asked_at + made.after());
+    made.set_by(now + made.by());
+  };
   for_each_settings(update, [&](pb::Chain& chain) {
-    if (!chain.has_made()) return;
-    chain.mutable_made()->set_after(asked_at + chain.made().after());
-    chain.mutable_made()->set_by(now + chain.made().by());
+    if (chain.has_made()) place(*chain.mutable_made());
+    if (chain.has_removal_made()) place(*chain.mutable_removal_made());
   });
 }
 

@@ -7,7 +7,7 @@ namespace cw::control {
 
 // When each change to a chain reached this replica of group 0, on its steady clock. A verifier that hears
 // late can so date a change whatever the wall clocks say. It is kept in memory, while the earlier settings
-// are.
+// are, or the chain is closing.
 class ChangeTimes {
  public:
   void on_beat(const std::optional<raft::ReplicaStatus>& status, Nanos now);
@@ -22,7 +22,7 @@ class ChangeTimes {
     Nanos by = 0;
   };
 
-  std::map<ChainId, std::map<Nanos, Made>> made_;  // By `changed_at`.
+  std::map<ChainId, std::map<Nanos, Made>> made_;  // By `changed_at` or `removed_at`.
   uint64_t revision_ = 0;
   Nanos last_beat_ = kLongAgo;
   Nanos in_step_since_ = kForever;

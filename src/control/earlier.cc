@@ -1,6 +1,7 @@
 #include "control/earlier.h"
 
 #include "base/permissions.h"
+#include "base/same_path.h"
 
 namespace cw::control {
 namespace {
@@ -58,6 +59,9 @@ void keep_earlier(const pb::ChainRecord& old, pb::ChainRecord& record, Nanos tim
     }
     record.set_key_changed_at(time);
   }
+  // A new path has a new core, which knows packets by the key of now. So that is the next key's former one.
+  if (chain.edition() >= kEditionOfDatedChanges && !goes_on_under(before, chain))
+    record.clear_key_changed_at();
   chain.set_former_naming_differs(!chain.former_key().empty() && former_rewrites != rewrites_fields(chain));
 }
 

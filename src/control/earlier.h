@@ -7,6 +7,9 @@
 // chain to another at any moment. So group 0 keeps them until a saved checkpoint has passed them all.
 namespace cw::control {
 
+// A removal has a date, and a new path ends the former key's turn.
+inline constexpr uint32_t kEditionOfDatedChanges = 6;
+
 // With so many waiting, an operator must wait too. The cluster's own changes have as much again of room.
 inline constexpr int kMostEarlier = 128;
 

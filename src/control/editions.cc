@@ -20,6 +20,8 @@ constexpr int kMostOutdatedAtOnce = 500;
 // that ends in a dot stands for all of a new message.
 constexpr auto kLaterFields = std::to_array<std::pair<std::string_view, Edition>>({
     {"cw.pb.Acknowledge.changes_none", 6},
+    {"cw.pb.Chain.removal_made", 6},
+    {"cw.pb.Chain.removed_at", 6},
     {"cw.pb.ChainHead.outages", 6},
     {"cw.pb.ChainHead.unknown_times", 6},
     {"cw.pb.ChainRecord.may_reuse_name", 6},

@@ -171,6 +171,7 @@ void PullService::gather_news(const std::vector<Cursor*>& dirty, size_t logs, Pu
 
   for (Reading& reading : readings) {
     answer.more |= reading.before_unread != kForever || reading.is_retired;
+    reading.cursor->has_had_end |= reading.is_retired && reading.before_unread == kForever;
     News& news = reading.news;
     const Nanos complete = std::min(reading.before_held, reading.before_unread);
     if (complete != kForever) mark_dirty(*reading.cursor);
@@ -187,13 +188,16 @@ const Logs::Retired* PullService::follow_retired(Cursor& cursor) {
       std::ranges::find(retired, cursor.log, [](const Logs::Retired& each) { return each.log->id(); });
   if (found == retired.end() || cursor.run == Subscribe::kNextRun) return nullptr;
   if (!cursor.started || cursor.run != found->log->open_run()) return &*found;
+  const Logs::Retired* ended = &*found;
   const bool is_last = ++found == retired.end();
   const Log* next = is_last ? logs_.find(cursor.key) : found->log.get();
+  // Only a log that goes on from this one shows how far it was complete.
+  if (!cursor.has_had_end && (next == nullptr || !next->is_seamless())) return ended;
   cursor.follows_end = true;
   if (next == nullptr) return nullptr;
   cursor.log = next->id();
   cursor.run = 0;
-  cursor.started = false;
+  cursor.started = cursor.has_had_end = false;
   return is_last ? nullptr : &*found;
 }
 

@@ -51,6 +51,7 @@ class PullService {
     uint32_t instances_version = 0;  // Of the last LogStart.
     bool started = false;            // A LogStart has been sent since the subscription.
     bool follows_end = false;        // As in the LogStart that is due.
+    bool has_had_end = false;        // It has been told how far its retired log is complete.
     bool dirty = false;              // It is in its session's list.
     std::optional<Tallying> tallying;
   };

@@ -20,7 +20,9 @@ void OwnedChain::set_settings(std::span<const pb::Chain> earlier, const pb::Chai
   if (settings.removed() && !settings_.removed()) patient_since_ = now;
   settings_ = settings;
   resting_ = false;
-  if (!history_.learn(earlier, settings, {now, host_.runtime.wall(), host_.lease_end})) return;
+  const bool has_changed = history_.learn(earlier, settings, {now, host_.runtime.wall(), host_.lease_end});
+  if (history_.removal()) feeds_.set_removal(*history_.removal());
+  if (!has_changed) return;
   if (coarse_) return rewind();
   verifier_ ? follow_history() : void(link_feeds());
 }
@@ -32,6 +34,7 @@ recover::Span OwnedChain::link_feeds() {
   recover::Span span = list_ ? history_.span_from(list_->checkpoint(), list_->mark(), finished)
                              : history_.span_from({}, {}, finished);
   feeds_.link(span, host_.link_to, now);
+  if (history_.removal()) feeds_.set_removal(*history_.removal());
   linked_ = span.changes().back().chain;
   next_path_.reset();
   is_outdated_ = false;
@@ -46,9 +49,10 @@ recover::Span OwnedChain::link_feeds() {
 // Brings the running verifier to where a replay would be. Other instances take one, since they are other
 // sources.
 void OwnedChain::follow_history() {
+  note_idle();
   stir();
   while (const recover::Change* next = history_.after(*linked_)) {
-    if (!recover::goes_on_under(*linked_, *next->chain)) {
+    if (!goes_on_under(*linked_, *next->chain)) {
       if (!next_path_) next_path_ = *next;
       return feeds_.expect_end(settings_, host_.runtime.now());
     }

@@ -9,29 +9,38 @@ std::pair<uint32_t, uint32_t> order_of(const pb::Chain& chain) {
   return {chain.version(), chain.instances_version()};
 }
 
+recover::Change dated(Nanos wall, const pb::Chain::Made* made, SettingsHistory::Moment moment) {
+  recover::Change change{.date = wall == 0 ? kLongAgo : moment.now - (moment.wall - wall),
+                         .vouched = std::min(moment.now, moment.lease_end),
+                         .heard = moment.now};
+  if (made == nullptr) return change;
+  change.date = std::min(std::max(change.date, made->after()), made->by());
+  change.made_after = made->after();
+  change.made_by = made->by();
+  return change;
+}
+
 }  // namespace
 
 bool SettingsHistory::learn(std::span<const pb::Chain> earlier, const pb::Chain& latest, Moment moment) {
   for (const pb::Chain& settings : earlier) add(settings, moment);
+  if (latest.removed_at() != 0 && !removal_)
+    removal_ =
+        dated(latest.removed_at(), latest.has_removal_made() ? &latest.removal_made() : nullptr, moment);
   return add(latest, moment);
 }
 
 bool SettingsHistory::add(const pb::Chain& settings, Moment moment) {
   const pb::Chain* last = changes_.empty() ? nullptr : changes_.back().chain.get();
   if (last != nullptr && order_of(settings) <= order_of(*last)) return false;
-  Nanos date = settings.changed_at() == 0 ? kLongAgo : moment.now - (moment.wall - settings.changed_at());
-  const pb::Chain::Made& made = settings.made();
-  if (settings.has_made()) date = std::min(std::max(date, made.after()), made.by());
+  recover::Change change =
+      dated(settings.changed_at(), settings.has_made() ? &settings.made() : nullptr, moment);
   const auto chain = std::make_shared<pb::Chain>(settings);
   chain->clear_made();
-  changes_.push_back(
-      {.chain = chain,
-       .date = date,
-       .made_after = settings.has_made() ? made.after() : kLongAgo,
-       .vouched = std::min(moment.now, moment.lease_end),
-       .heard = moment.now,
-       .follows = last != nullptr && settings.instances_version() - last->instances_version() ==
-                                         (settings.version() == last->version() ? 1 : 0)});
+  change.chain = chain;
+  change.follows = last != nullptr && settings.instances_version() - last->instances_version() ==
+                                          (settings.version() == last->version() ? 1 : 0);
+  changes_.push_back(std::move(change));
   if (changes_.size() > kMostChanges) changes_.erase(changes_.begin());
   return true;
 }
@@ -49,7 +58,7 @@ void SettingsHistory::forget_before(const Checkpoint& saved) {
 
 recover::Span SettingsHistory::span_from(const Checkpoint& saved, const Mark& mark, uint32_t finished) const {
   const auto changes_path = [](const recover::Change& before, const recover::Change& after) {
-    return !recover::goes_on_under(*before.chain, *after.chain);
+    return !goes_on_under(*before.chain, *after.chain);
   };
   // Without the core that read them, logs that have had verdicts would show the same again.
   const uint32_t begun = std::max(saved.settings_version, mark.log != 0 ? mark.settings_version : 0);

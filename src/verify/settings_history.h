@@ -27,6 +27,9 @@ class SettingsHistory {
   // versions up to `finished` are not read again, unless there are no others.
   recover::Span span_from(const Checkpoint& saved, const Mark& mark, uint32_t finished) const;
 
+  // Once the chain is removed, unless group 0 was of edition 5 and gave that no date.
+  const std::optional<recover::Change>& removal() const { return removal_; }
+
   const recover::Change* after(const pb::Chain& settings) const;  // Null for the latest.
 
  private:
@@ -36,6 +39,7 @@ class SettingsHistory {
   Changes::const_iterator first_needed(const Checkpoint& saved) const;
 
   Changes changes_;
+  std::optional<recover::Change> removal_;
 };
 
 }  // namespace cw::verify

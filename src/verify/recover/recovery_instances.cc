@@ -128,16 +128,18 @@ void Recovery::write_off(size_t index, Nanos through) {
   source.written_off = log.through();
 }
 
-// If an instance that has left cannot be read, all that it got until this verifier heard is a gap.
+// If an instance that has left cannot be read, all that it got while it may have been listed is a gap.
 void Recovery::note_unread(const Start& start) {
   const Place& saved = options_.saved;
   leavers_.clear();
+  const Nanos unlisted_by = later_lists_.empty() ? kForever : later_lists_.back().in_effect_by();
+  const Nanos until = std::min(options_.began, std::max(unlisted_by, start.time + 1));
   const auto left_unread = [&](decide::Source source) {
     if (find(source) != nullptr || options_.began <= start.time) return;
-    leavers_[source] = options_.began;
-    gaps_.add_blind(source, {kLongAgo, options_.began}, Reason::kSettingsChanged);
-    if (start.resumes && options_.began > start.time + decide::kStallLimit)
-      lost_logs_.push_back({source, start.time, options_.began});
+    leavers_[source] = until;
+    gaps_.add_blind(source, {kLongAgo, until}, Reason::kSettingsChanged);
+    if (start.resumes && until > start.time + decide::kStallLimit)
+      lost_logs_.push_back({source, start.time, until});
   };
   for (const auto& [source, left] : saved.leaving) {
     if (start.resumes && find(source) == nullptr) leavers_[source] = start.time + left;

@@ -1,7 +1,5 @@
 #include "verify/recover/span.h"
 
-#include <google/protobuf/util/message_differencer.h>
-
 #include <ranges>
 
 #include "base/stages.h"
@@ -13,34 +11,6 @@ namespace {
 bool agree(Nanos one, Nanos other) {
   return one > kLongAgo && other < kForever && one - Change::kHeardWithin <= other &&
          other <= one + Change::kHeardWithin;
-}
-
-// A permission to drop or send only some packets gives those a leg of their own.
-pb::Chain path_of(pb::Chain chain) {
-  chain.clear_version();
-  chain.clear_changed_at();
-  chain.clear_key();
-  chain.clear_former_key();
-  chain.clear_edition();
-  chain.clear_former_edition();
-  chain.clear_former_naming_differs();
-  chain.clear_flows();
-  chain.clear_max_delay_us();
-  chain.clear_mac_bits();
-  chain.clear_carries();
-  chain.clear_removed();
-  chain.clear_shut();
-  chain.clear_remembered();
-  chain.clear_egress_address();
-  for (pb::Function& function : *chain.mutable_functions()) {
-    function.clear_may_drop();
-    function.clear_may_send();
-    for (const std::string& text : std::exchange(*function.mutable_allow(), {})) {
-      const auto allowed = parse_allowance(text);
-      if (!allowed || (allowed->permission & (kDrop | kSend)) != 0) function.add_allow(text);
-    }
-  }
-  return chain;
 }
 
 bool lists(const pb::Chain& chain, int stage, const pb::Tap& tap) {
@@ -59,13 +29,6 @@ bool Change::is_dated_by(Nanos tap_heard) const {
 Nanos Change::not_before(Nanos tap_heard) const {
   const Nanos time = std::min(date, is_dated_by(tap_heard) ? tap_heard : surely_after(tap_heard));
   return std::max(time - verify::kClockError, kLongAgo);
-}
-
-bool goes_on_under(const pb::Chain& before, const pb::Chain& after) {
-  if (after.version() == before.version()) return true;
-  // Only with a new key do the taps give each packet both its names.
-  if (rewrites_fields(before) != rewrites_fields(after) && before.key() == after.key()) return false;
-  return google::protobuf::util::MessageDifferencer::Equals(path_of(before), path_of(after));
 }
 
 Span::Span(const pb::Chain& only) : Span({{std::make_shared<pb::Chain>(only)}}, 0) {}

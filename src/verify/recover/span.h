@@ -3,6 +3,7 @@
 #include <memory>
 #include <set>
 
+#include "base/same_path.h"
 #include "base/time.h"
 #include "verify/recover/shape.h"
 
@@ -18,7 +19,8 @@ struct Change {
   Nanos made_after = kLongAgo;  // As the steady clock of a replica of group 0 says.
   Nanos vouched = kLongAgo;     // It had a lease on the settings before until then. A new owner had none.
   Nanos heard = kLongAgo;
-  bool follows = false;  // No instance can have joined and left since the last settings that it knows.
+  Nanos made_by = kForever;  // As the same steady clock says.
+  bool follows = false;      // No instance can have joined and left since the last settings that it knows.
 
   // Whether a second clock agrees that it was made just before a tap heard of it, at this time.
   bool is_dated_by(Nanos tap_heard) const;
@@ -26,13 +28,12 @@ struct Change {
   // The same as not_before(), with no wall clock.
   Nanos surely_after(Nanos tap_heard) const { return std::max(vouched, std::min(made_after, tap_heard)); }
 
+  // Nobody can rely on the settings before from then on, however late this verifier has heard.
+  Nanos in_effect_by() const { return made_by < heard - kHeardWithin ? made_by + kHeardWithin : heard; }
+
   // The settings before were current until then. Without a tap's word give kForever.
   Nanos not_before(Nanos tap_heard) const;
 };
-
-// Whether one core can go on from the logs of the one settings to those of the other. It takes the same path
-// and legs.
-bool goes_on_under(const pb::Chain& before, const pb::Chain& after);
 
 // Settings that follow one another, and that one core goes through.
 class Span {
