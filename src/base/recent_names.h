@@ -20,6 +20,8 @@ class RecentNames {
   explicit RecentNames(Nanos kept, size_t most_words = kMostWords)
       : kept_(kept), most_words_(std::min(most_words, kMostWords)) {}
 
+  void allow(size_t words) { most_words_ = std::clamp(words, most_words_, kMostWords); }  // Or to so many.
+
   bool empty() const { return young_.words.empty() && old_.words.empty(); }
   size_t bytes() const { return (young_.words.size() + old_.words.size()) * sizeof(uint64_t); }
 
@@ -80,9 +82,10 @@ class RecentNames {
 
   void grow() {
     const std::vector<uint64_t>& words = young_.words;
-    if (kGrowth * words.size() > most_words_) return;
-    std::vector<uint64_t> more(words.empty() ? kFewestWords : kGrowth * words.size());
-    for (size_t index = 0; index < kGrowth * words.size(); ++index) more[index] = words[index / kGrowth];
+    const size_t growth = words.empty() ? kGrowth : std::min(kGrowth, most_words_ / words.size());
+    if (growth < 2) return;
+    std::vector<uint64_t> more(words.empty() ? kFewestWords : growth * words.size());
+    for (size_t index = 0; index < growth * words.size(); ++index) more[index] = words[index / growth];
     young_.words = std::move(more);
   }
 

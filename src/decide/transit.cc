@@ -29,7 +29,17 @@ void Transit::advance(Nanos now, std::vector<Deeds>& out) {
   assert(now >= expired_at_);
   if (epoch_ == kLongAgo) epoch_ = now;
   recalled_.advance(now);
-  if (now >= expired_at_ + kTransitGrain) expire(now, out);
+  if (now < expired_at_ + kTransitGrain) return;
+  size_filter();
+  expire(now, out);
+}
+
+// A filter that is too small for its rate would mistake most packets, recall those anew, and so stay full.
+void Transit::size_filter() {
+  constexpr size_t kNamesInAWord = 2;
+  constexpr size_t kBytesAWord = 2 * sizeof(uint64_t);  // In its two generations.
+  const size_t names = std::exchange(recalled_lately_, 0) * (rules_.kept / kTransitGrain);
+  recalled_.allow(std::min(names / kNamesInAWord, rules_.filter_bytes / kBytesAWord));
 }
 
 uint64_t Transit::merged(uint64_t state, uint64_t other) const {
@@ -139,11 +149,19 @@ std::optional<uint64_t> Transit::recalled_state(const Packets& packets, size_t i
 
 void Transit::recall(uint64_t name, uint64_t state) {
   recalled_.add(name & kNameMask);
+  ++recalled_lately_;
   if (!rules_.low_ttl) return;
   uint8_t ttl = state == kAnyState ? 0 : ttl_in(state);
   if (health_in(state) != Health::kHealthy) ttl = std::min(ttl, kWeakTtl);
   if (ttl <= *rules_.low_ttl) recalled_.add(with_trait(name, ttl));
   if (state == kAnyState || health_in(state) == Health::kSpoilt) recalled_.add(with_trait(name, kWasSpoilt));
+}
+
+void Transit::recall(const Packets& packets, const Packets& former) {
+  for (const Packets* each : {&packets, &former}) {
+    for (size_t index = 0; index < each->names.size(); ++index)
+      recall(each->names[index], each->state(index));
+  }
 }
 
 // Nothing unless a recalled packet may have left in that state. It errs only by saying that one was worse.

@@ -40,6 +40,8 @@ class Transit {
 
     // Its states are all condition()s. It recalls the TTLs up to this with the names.
     std::optional<uint8_t> low_ttl;
+
+    size_t filter_bytes = 0;  // Its filter has a word for each entry, or up to this if its rate needs more.
   };
 
   struct Time {
@@ -114,6 +116,10 @@ class Transit {
   // A packet that may yet leave. If it entered before the logs began, its state is unknown.
   void recall(uint64_t name, uint64_t state = kAnyState);
 
+  // In place of enter(), for packets that may have left before their hop's exits were read. They take no
+  // room.
+  void recall(const Packets& packets, const Packets& former);
+
   // Those that have been inside since that time, and may yet be told as drops.
   std::vector<Deeds> owed_since(Nanos time) const;
 
@@ -161,6 +167,7 @@ class Transit {
   Millis millis(Nanos time) const;
   Nanos nanos(Millis time) const { return epoch_ + time * kMillisecond; }
   bool take_copy(uint64_t name, Entry& entry);
+  void size_filter();
   void expire(Nanos now, std::vector<Deeds>& out);
 
   Rules rules_;
@@ -169,6 +176,7 @@ class Transit {
   size_t listed_copies_ = 0;
   std::map<uint8_t, Unnamed> unnamed_;  // By note. None is empty.
   RecentNames recalled_;
+  size_t recalled_lately_ = 0;  // Since `expired_at_`.
   Nanos epoch_ = kLongAgo;
   Nanos expired_at_ = kLongAgo;
   Millis last_by_ = INT32_MIN;

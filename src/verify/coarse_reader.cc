@@ -23,7 +23,8 @@ CoarseReader::CoarseReader(Runtime& runtime, const recover::Span& span, ChainFee
       list_(list),
       options_(std::move(options)),
       settings_version_(span.chain().version()),
-      verifier_(span, list.checkpoint(), options_.bytes / 2),
+      verifier_(span, list.checkpoint(), std::max(options_.bytes / 2, options_.sure_bytes),
+                options_.sure_bytes),
       most_waiting_(
           std::clamp<size_t>(options_.bytes / 2 / feeds.size() / kBytesAName, 1, kMostNamesWaiting)) {
   if (options_.path_ends < kForever) verifier_.end_path(options_.path_ends);

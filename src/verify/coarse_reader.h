@@ -15,6 +15,7 @@ class CoarseReader final : private TapLink::Reader {
     Nanos spell = 0;           // It counts so much of the chain's time from now on, unless its load eases.
     Nanos decided = kLongAgo;  // Readers may have been told that the chain is complete up to this.
     size_t bytes = SIZE_MAX;   // That it may take.
+    size_t sure_bytes = 0;     // And this for its hops if that is less, and again for their filters.
     std::function<void(const Verdict&)> on_verdict;
     Nanos path_ends = kForever;  // If the feeds expect their end: no packet takes the next path before this.
   };

@@ -54,7 +54,8 @@ bool CoarseVerifier::can_follow(const recover::Span& span, const Checkpoint& sav
   return saved.fits(span) && !saved.place.cursors_only;
 }
 
-CoarseVerifier::CoarseVerifier(const recover::Span& span, const Checkpoint& saved, size_t bytes)
+CoarseVerifier::CoarseVerifier(const recover::Span& span, const Checkpoint& saved, size_t bytes,
+                               size_t filter_bytes)
     : saved_(saved),
       gaps_(span.chain()),
       shape_(recover::shape_of(span.chain())),
@@ -67,7 +68,7 @@ CoarseVerifier::CoarseVerifier(const recover::Span& span, const Checkpoint& save
     grants_.add(change);
     hold_ = std::max(hold_, kStallLimit + change.chain->max_delay_us() * kMicrosecond + kShortStall);
   }
-  add_hops(span, bytes);
+  add_hops(span, bytes, filter_bytes);
   missing_ = MissingPackets(hops_.size(), kHoldsOfADetour * hold_);
   const Marks marks = steering_ ? steering_->marks_in(~Envelope{0}) : 0;
   for (const Layout::Source& listed : layout_.sources()) {
@@ -82,7 +83,7 @@ CoarseVerifier::CoarseVerifier(const recover::Span& span, const Checkpoint& save
 }
 
 // A function's table has the permissions that all the settings give it. The others are weighed by their time.
-void CoarseVerifier::add_hops(const recover::Span& span, size_t bytes) {
+void CoarseVerifier::add_hops(const recover::Span& span, size_t bytes, size_t filter_bytes) {
   const size_t most_inside =
       std::clamp(bytes / shape_.size() / Transit::kBytesAnEntry, Transit::kLeastInside, Transit::kMostInside);
   std::vector<decide::Chain> shapes;
@@ -107,6 +108,7 @@ void CoarseVerifier::add_hops(const recover::Span& span, size_t bytes) {
                                .low_ttl = static_cast<uint8_t>(1 + kMostRouters * later)});
     Transit::Rules rules{hold_ + kWidestTime,    hop.kept,    drops == shapes.size(),
                          sends == shapes.size(), most_inside, drops > 0};
+    rules.filter_bytes = filter_bytes / shape_.size();
     if (rules.may_drop) rules.limit = kBlockedAfter;
     if (shaped.kind == decide::Hop::kFunction) rules.low_ttl = hop.low_ttl + kMostRouters;
     if (!Layout::is_function(index) || (rules.low_ttl && !(rules.may_drop && rules.may_send)))
@@ -406,6 +408,10 @@ void CoarseVerifier::follow_saved() {
     hop.drops.add(kLongAgo, told_drops_.since, Allowances::kAny);
     hop.told_injections.add(kLongAgo, told_until_ - ToldDrops::kInjectionsReach, Allowances::kAny);
     if (!hop.transit) continue;
+    hop.exits_since = kForever;
+    for (const Source& source : sources_) {
+      if (source.id.point == index + 1) hop.exits_since = std::min(hop.exits_since, source.since);
+    }
     hop.transit->advance(now_, deeds_);
     if (Layout::is_function(index)) follow_function(index, has_names ? &*core : nullptr, cores_key);
   }

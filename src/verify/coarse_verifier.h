@@ -29,8 +29,10 @@ namespace cw::verify {
 class CoarseVerifier {
  public:
   // It counts the logs of all the span's settings. The caller reads each from the checkpoint's cursor.
-  // Its hops share `bytes` equally, so a flood on one takes no room from another.
-  CoarseVerifier(const recover::Span& span, const Checkpoint& saved, size_t bytes = SIZE_MAX);
+  // Its hops share `bytes` equally, so a flood on one takes no room from another. Their filters get a part of
+  // that, or `filter_bytes` if that is more.
+  CoarseVerifier(const recover::Span& span, const Checkpoint& saved, size_t bytes = SIZE_MAX,
+                 size_t filter_bytes = 0);
 
   // Whether it can know what has been told from that checkpoint, so as not to tell it again.
   static bool can_follow(const recover::Span& span, const Checkpoint& saved);
@@ -147,6 +149,7 @@ class CoarseVerifier {
     EnvelopeRule envelopes;
     std::optional<decide::Transit> transit;  // None if it is not counted.
     Nanos kept = 0;                          // As in its rules.
+    Nanos exits_since = kLongAgo;            // None of its logs of exits has been read from before this.
     bool recuts = false;                     // Under any of the settings, as is the next.
     bool rewrites = false;
     bool has_other_permissions = false;  // To drop or to send, under some of them.
@@ -179,7 +182,7 @@ class CoarseVerifier {
     for (; after != 0; after &= after - 1) visit(hops_[std::countr_zero(after)]);
   }
 
-  void add_hops(const recover::Span& span, size_t bytes);
+  void add_hops(const recover::Span& span, size_t bytes, size_t filter_bytes);
   bool is_witness(const Source& source) const {
     return source.id.point > 0 && source.id.point < layout_.exit();
   }

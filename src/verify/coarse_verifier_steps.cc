@@ -105,10 +105,13 @@ void CoarseVerifier::enter(Hop& hop, const Source& source, Time time, uint32_t k
   if (!hop.transit) return;
   Held& held = hop.held[{source.id.point % 2 == 1 ? source.id.instance : 0, key}];
   held = {std::max(held.inside, time.hi + hold_ + kWidestTime), std::max(held.recalled, time.hi + hop.kept)};
-  const size_t refused = hop.transit->enter(hop.envelopes.read(packets, {}, source.id, room_[0]), time,
-                                            former.names.size() == packets.names.size()
-                                                ? hop.envelopes.read(former, {}, source.id, room_[1])
-                                                : Transit::Packets());
+  const Transit::Packets own = hop.envelopes.read(packets, {}, source.id, room_[0]);
+  const Transit::Packets by_former = former.names.size() == packets.names.size()
+                                         ? hop.envelopes.read(former, {}, source.id, room_[1])
+                                         : Transit::Packets();
+  // No drop of theirs can be proven, and they would fill the hop until they are overdue.
+  if (time.lo < hop.exits_since) return hop.transit->recall(own, by_former);
+  const size_t refused = hop.transit->enter(own, time, by_former);
   excuse_entries(hop, time, refused);
 }
 

@@ -16,6 +16,8 @@ constexpr Nanos kRelapseWithin = 30 * kSecond;
 constexpr Nanos kShortestSpell = 4 * kSecond;
 constexpr Nanos kLongestSpell = 32 * kSecond;
 
+constexpr Nanos kLongestTurn = 10 * kSecond;  // Of a small chain that has not caught up, while others wait.
+
 constexpr size_t kMostLeftOut = 1 << 20;  // Of a chain's memory, by its estimate.
 
 constexpr Nanos kLongestLightStep = 250 * kMillisecond;  // With its wait for a spill thread.
@@ -31,12 +33,13 @@ void OwnedChain::count_memory(size_t bytes, bool is_spare) {
   if (bytes > 0) bytes += table_bytes_;
   // A light chain has much in small lists and in its checkpoint, which its estimate leaves out.
   bytes = (bytes + std::min(bytes / 3, kMostLeftOut) + kMemoryGrain / 2) / kMemoryGrain * kMemoryGrain;
+  bytes = std::max(bytes, reserved_bytes_);
   if (std::exchange(held_bytes_, bytes) != bytes) host_.memory.set_held(tenant(), settings_.id(), bytes);
   if (std::exchange(spare_bytes_, spare) != spare) host_.memory.set(tenant(), settings_.id(), spare);
 }
 
 void OwnedChain::count_coarse() {
-  const size_t bytes = coarse_ ? coarse_->bytes_held() : 0;
+  const size_t bytes = coarse_ ? std::max(coarse_->bytes_held(), MemoryShares::kLeastCount) : 0;
   host_.memory.change_count(std::exchange(coarse_bytes_, bytes), bytes);
 }
 
@@ -47,6 +50,8 @@ void OwnedChain::count_unsaved() {
 
 // What piles up while a tap is away can be read again when it is back.
 void OwnedChain::give_up_memory() {
+  const size_t reserved = std::exchange(reserved_bytes_, 0);
+  if (!verifier_) return wait_for_turn(reserved);  // It had yet to begin its turn.
   if (can_forget()) {
     give([](ChainVerifier& verifier) { verifier.forget_told(); });
     return count_memory(away() ? 0 : verifier_->bytes_held(), false);
@@ -54,9 +59,39 @@ void OwnedChain::give_up_memory() {
   // Only a checkpoint keeps what it has found and not yet told, so it is counted again when its step ends.
   if (away()) return count_memory(0, false);
   if (!feeds_.all_give(host_.runtime.now())) return set_aside();
+  if (host_.memory.takes_turns(held_bytes_)) return wait_for_turn(held_bytes_);
   // A count numbers its strays within a log, and a new chain's mark has its first in a step or two.
   if (list_->mark().log == 0 && !list_->skipping()) return count_memory(0, false);
   give_up_backlog("has more than its tenant's share of memory");
+}
+
+void OwnedChain::wait_for_turn(size_t bytes) {
+  if (verifier_) verifier_->forget_told();  // That is most of a checkpoint.
+  set_aside();
+  count_memory(0, false);
+  awaited_bytes_ = std::max(bytes, kMemoryGrain);
+  constexpr size_t kCopies = 2;  // The sink keeps the last that it saved.
+  host_.memory.wait(tenant(), settings_.id(), awaited_bytes_,
+                    list_ ? kCopies * encode(list_->checkpoint()).size() : 0);
+}
+
+// Its replay takes a while to grow, so it counts as large as it was from the start.
+void OwnedChain::take_turn() {
+  host_.memory.stop_waiting(settings_.id());
+  reserved_bytes_ = std::exchange(awaited_bytes_, 0);
+  count_memory(0, false);
+  turn_began_ = host_.runtime.now();
+  tend(turn_began_);
+}
+
+// Returns whether it has ended its turn.
+bool OwnedChain::watch_turn(Nanos now) {
+  if (held_bytes_ == 0 || away() || (worked_through_ < turn_began_ && now < turn_began_ + kLongestTurn))
+    return false;
+  const bool ends = host_.memory.is_turn_wanted(tenant()) && host_.memory.takes_turns(held_bytes_);
+  if (ends) wait_for_turn(held_bytes_);
+  if (std::exchange(reserved_bytes_, 0) > 0) count_memory(verifier_->bytes_held(), is_heavy());
+  return ends;
 }
 
 void OwnedChain::watch_memory(size_t backlog) {
@@ -105,8 +140,10 @@ void OwnedChain::give_up_backlog(std::string_view why) {
   coarse_ = std::make_unique<CoarseReader>(
       host_.runtime, span, feeds_, *list_,
       CoarseReader::Options{tenant(), coarse_spell_, decided_, host_.memory.room_of(tenant()),
+                            host_.memory.sure_for_a_count(),
                             [this](const Verdict& verdict) { host_.counters.add(verdict); },
                             next_path_ ? next_path_->not_before(kForever) : kForever});
+  count_coarse();
 }
 
 void OwnedChain::tend_coarse() {

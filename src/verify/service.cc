@@ -1,5 +1,6 @@
 #include "verify/service.h"
 
+#include "base/free_memory.h"
 #include "base/prefetch.h"
 
 namespace cw::verify {
@@ -152,7 +153,9 @@ void VerifierService::tend() {
   if (runtime_.now() < tended_at_ + kTendEvery) return;
   tended_at_ = runtime_.now();
   for_each_chain(chains_, [&](ChainId /*id*/, OwnedChain& chain) { chain.tend(tended_at_); });
+  while (const std::optional<ChainId> chain = memory_.next_turn()) chains_.at(*chain)->take_turn();
   while (const std::optional<ChainId> chain = memory_.must_give_up()) chains_.at(*chain)->give_up_memory();
+  if (memory_.has_waiting()) give_back_free_memory();  // Each turn frees what a chain held.
 }
 
 VerifierStats VerifierService::stats() const {
