@@ -447,6 +447,28 @@ TEST_F(Firewall, SavesLessIfItMustAndThenExcusesWhatItForgot) {
   EXPECT_THAT(out.excused, ElementsAre(Field(&Extra::cause, kOverCap)));
 }
 
+TEST_F(Firewall, V1104_LostPacketsAreIndexedOnlyWhileOneIsExtra) {
+  const auto lose_until = [&](Nanos time) {
+    others(core.now() + 1, time, kMillisecond, 1);
+    reach(time);
+    return core.told_bytes();
+  };
+  const size_t unindexed = lose_until(40 * kSecond);
+  see({1}, packet(1, 40 * kSecond + kMillisecond / 2));
+  EXPECT_GT(lose_until(45 * kSecond), unindexed * 3 / 2);
+  EXPECT_LT(lose_until(125 * kSecond), unindexed * 11 / 10);
+}
+
+TEST_F(Firewall, V1101_AnAbridgedStateDoesNotGrowWithWhatIsLost) {
+  constexpr size_t kRoom = 32 << 10;
+  others(kSecond, 4 * kSecond, 25 * kMicrosecond, 3);
+  reach(4 * kSecond);
+  EXPECT_THAT(core.save(kRoom, 8 * kRoom), IsEmpty());
+  const Core::Abridged saved = core.abridge(kRoom, 8 * kRoom).value();
+  EXPECT_LT(saved.bytes.size(), 5 * kRoom);
+  EXPECT_EQ(saved.doubted_until.at({0}), core.taken({0}));
+}
+
 TEST_F(Firewall, SavesNothingIfFarTooMuchIsInside) {
   for (int i = 1; i <= 300; ++i) send(i, kSecond, 1);
   reach(2 * kSecond);
