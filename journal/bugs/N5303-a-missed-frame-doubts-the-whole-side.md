@@ -1,19 +1,15 @@
 # N5303: A frame that a new port passes before its program is attached puts all of the chain's blocks of that time in doubt.
 
-Status: open
-Class: CAUTIOUS
+Status: fixed
+Class: CLEAN
 
-**Found by.** `bench cloud`, as part of [N4692](N4692-a-ports-lost-race-blinds-the-chain.md).
+**Found by.** `bench cloud`, as part of [N4692](N4692-a-ports-lost-race-blinds-the-chain.md). One run left 7 deeds untold. It was first filed as needless doubt.
 
-**Cause.** `Watcher::tell_births` makes a doubt of the whole side, and bounds it by the bytes, as if one frame of 1,400 bytes were 1,358 merged packets. The doubt names no port, so it falls on other guests too, for up to 3 s.
-A tap is that late only if the guest speaks at once, or if Linux's lock on all interfaces is held for long.
+**Cause.** A lapse named no port, so it excused any guest's packets for up to 3 s, and spoilt every block of its time. A tap is that late only if the guest speaks at once, or if Linux's lock on all interfaces is held for long.
 
-One lost race cost `bench cloud` 1.3 s of the whole chain, in both directions. A tighter count would not shorten that, since even one unlogged frame may be of any connection.
+**Rule.** Each lapse of a port names its guest's Ethernet addresses, and excuses only packets that may be that guest's. [A doubt is its own port's](../port-doubts.md) has the design, the options that lost, and the cases in which it still covers every guest:
+a routed link, a count, and the first 3 s of a new owner. There nothing says whose a packet is.
 
-**Made rarer.** A new tap device is attached after one wait for that lock, and no longer eleven (`KeeperTest.N5303_*`; [linuxs-lock.md](../linuxs-lock.md)).
+**Measured.** With a machine that speaks before its taps attach every 2 s, 0.7.0 told 21 of 80 deeds against a neighbour, accused the link of 96 drops, and left 2,854 of the neighbour's packets unknown. Now all 80 are told, nothing else, and none is unknown.
 
-**Until then.** `port wait` before the guest starts or the switch is bound avoids it.
-
-**Plan.** Let the doubt carry the port's Ethernet addresses, which a verifier does not know of a packet today.
-
-**Test.** None fails for it. `PortsTest.ANewPortsLapseIsBoundedByItsCounters` shows the lapse.
+**Test.** `PortDoubts.N5303_*`, `PortsTest.N5303_*`, `KeeperTest.N5303_*`, and `tests/bugs/cloud/hasty_guests_hide_deeds.py`.

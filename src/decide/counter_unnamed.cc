@@ -24,8 +24,7 @@ Counter::Abridgement Counter::take_entries(size_t most_copies, Tick& tick) {
                         bool has_copies) {
     taken.names.emplace_back(name_of(names), has_copies);
     taken.entered_by = std::max(taken.entered_by, hi);
-    if (!rules_.owes(lo, hi) ||
-        (tick.excuses != nullptr && tick.excuses->would_excuse(hop_, source, names.digest)))
+    if (!rules_.owes(lo, hi) || (tick.excuses != nullptr && tick.excuses->would_excuse(hop_, source, names)))
       return;
     const uint64_t way = names.envelope & rules_.way;
     auto debt = std::ranges::find(taken.debts, way, &Unnamed::Debt::way);

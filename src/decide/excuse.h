@@ -25,12 +25,12 @@ class Excuses {
  public:
   virtual ~Excuses() = default;
 
-  virtual Excuse for_extra(int hop, const Seen& exit, uint64_t digest, Nanos now) = 0;
-  virtual Excuse for_missing(int hop, const Seen& entry, uint64_t digest, Nanos now) = 0;
+  virtual Excuse for_extra(int hop, const Seen& exit, const Names& names, Nanos now) = 0;
+  virtual Excuse for_missing(int hop, const Seen& entry, const Names& names, Nanos now) = 0;
 
   // A checkpoint may keep a hop's entries only by their number. It leaves out those that would have an
   // excuse, and the next core says how many of the rest were lost.
-  virtual bool would_excuse(int hop, Source entry, uint64_t digest) const = 0;
+  virtual bool would_excuse(int hop, Source entry, const Names& names) const = 0;
   virtual void lose_unnamed(int hop, const Seen& entries, uint32_t packets) = 0;
 };
 

@@ -2,7 +2,7 @@
 
 #include "base/point.h"
 #include "packet/bytes.h"
-#include "tap/guest.h"
+#include "tap/port_addresses.h"
 
 namespace cw::kernel {
 
@@ -18,14 +18,17 @@ struct GuestCheck {
 
   enum class Sign : uint8_t {
     kOwn,
+    kNone,      // It shows nothing, as one for a group.
     kUnlisted,  // Its guest sends from an address for which an exit takes no frame.
     kStrangers,
   };
 
-  tap::Guest guest;  // The row's addresses, if the point is a port's.
+  tap::PortAddresses guest;  // The row's addresses, if the point is a port's.
   Point::Direction direction = Point::Direction::kRx;
   Doubt doubt = Doubt::kNone;
   bool needs_listing = false;  // The chain's exits take frames only for listed addresses.
+
+  bool leaves_out_others = false;  // The point takes only frames for listed addresses.
 
   bool is_needed() const { return doubt != Doubt::kNone || needs_listing; }
 
@@ -40,9 +43,10 @@ struct GuestCheck {
         return __builtin_memcmp(&own[first], &address[first], own.size() - first) == 0;
       });
     };
-    if (agrees_from(0) || (address[0] & 1) != 0 || address == MacAddress()) return Sign::kOwn;
+    if (agrees_from(0)) return Sign::kOwn;
+    if ((address[0] & 1) != 0 || address == MacAddress() || leaves_out_others) return Sign::kNone;
     if (doubt == Doubt::kAny || (doubt == Doubt::kAlike && agrees_from(1))) return Sign::kStrangers;
-    return needs_listing ? Sign::kUnlisted : Sign::kOwn;
+    return needs_listing ? Sign::kUnlisted : Sign::kNone;
   }
 };
 

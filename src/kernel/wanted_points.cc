@@ -16,7 +16,7 @@ bool has_own_only(const pb::Chain& chain, std::string_view set) {
 
 // A verifier takes a tagger's guest for the sender of its packets, and an exit's for their receiver.
 bool can_name_guest(const pb::Chain& chain, const Point& point, tap::Role role) {
-  return stated_edition(chain.edition()) >= tap::kEditionOfGuests && !chain.removed() &&
+  return stated_edition(chain.edition()) >= tap::kEditionOfPortLapses && !chain.removed() &&
          (role == tap::Role::kTagger) == (point.direction == Point::Direction::kRx);
 }
 
@@ -31,7 +31,7 @@ WantedPoint share_of(const pb::Chain& chain, int index, const Point& point, tap:
   if (std::erase(taken, kOwnMac) > 0) taken.insert(taken.end(), listed.begin(), listed.end());
   std::set<MacAddress> named = listed;
   if (role == tap::Role::kExit) named.insert(taken.begin(), taken.end());
-  if (can_name_guest(chain, point, role) && named.size() <= tap::Guest::kMostAddresses)
+  if (can_name_guest(chain, point, role) && named.size() <= tap::PortAddresses::kMostAddresses)
     share.guest = {{named.begin(), named.end()}, !(takes_only_own && role == tap::Role::kExit)};
   return share;
 }

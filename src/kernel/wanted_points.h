@@ -11,7 +11,7 @@ struct WantedPoint {
   Bindings::Key key;
   int port = -1;             // Its place in the chain's `ports`.
   bool is_own_only = false;  // Some point of its set has `mac own`.
-  tap::Guest guest;          // What its lapses name, if anything.
+  tap::PortAddresses guest;  // What its lapses name, if anything.
 };
 
 // Whether it is a port's that would not log a frame for a guest with this address.

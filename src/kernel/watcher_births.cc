@@ -19,7 +19,7 @@ void Watcher::tell_births(const Births& births, Nanos since) {
     const bool is_whole = whole.contains({hook, id});
     if (is_whole && hook.direction == Point::Direction::kRx) continue;
     const WatchedSide& side = sides_.at(id);
-    const tap::Guest guest = guest_at(id, hook);
+    const tap::PortAddresses guest = guest_at(id, hook);
     const std::optional<LinkCounter> counter = LinkCounter::of(hook.interface, hook.direction);
     std::optional<LinkCounter::Reading> passed = LinkCounter::Reading();
     if (!is_whole) passed = counter && counter->exact ? counter->read() : std::nullopt;
@@ -75,7 +75,7 @@ std::optional<std::vector<Lapse>> Watcher::lapses_for_unread(const std::set<std:
     for (const WantedPoint& wanted : wanted_points(*step.settings, place->points[0], options_.role))
       add({step.settings->id(), tap::Side::kIn}, wanted);
   }
-  const auto is_anyones = [](const Lapse& lapse) { return lapse.guest.empty(); };
+  const auto is_anyones = [](const Lapse& lapse) { return lapse.port.empty(); };
   return std::ranges::any_of(lapses, is_anyones) ? std::nullopt : std::optional(lapses);
 }
 

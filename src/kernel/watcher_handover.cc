@@ -45,7 +45,7 @@ void Watcher::take_over(std::vector<Hooks::Attachment> attachments) {
 
 Watcher::WholeChains Watcher::drain_last(Sink& sink) {
   if (!loaded_ || !await_running_programs()) return {};
-  loaded_->hooks->read_news(backlog_.open_news(heard_at_).news);
+  loaded_->hooks->read_news(backlog_.open_news(heard_at_ - kNewsLag).news);
   hide_strangers();
   while (!loaded_->reader.drain(sink)) {
   }

@@ -11,9 +11,6 @@ namespace {
 using tap::Lapse;
 using tap::Side;
 
-// The kernel tells of a change just after making it.
-constexpr Nanos kNewsLag = 10 * kMillisecond;
-
 // Once the keeper or the audit has taken this long, it is probably waiting for Linux's lock.
 constexpr Nanos kLongWork = 20 * kMillisecond;
 constexpr int kCountingRestOverWork = 8;
@@ -32,7 +29,8 @@ constexpr Nanos kBypassIsTrouble = 30 * kSecond;
 
 // Returns whether Linux has told of any.
 bool Watcher::hear_changes(const Auditor::News& audit) {
-  const Nanos since = std::min(audit.reordered_since, std::exchange(heard_at_, io::monotonic_now()));
+  const Nanos since =
+      std::min(audit.reordered_since, std::exchange(heard_at_, io::monotonic_now()) - kNewsLag);
   std::array<epoll_event, 2> events{};
   epoll_wait(fd(), events.data(), events.size(), 0);
   Hooks& hooks = *loaded_->hooks;
@@ -59,7 +57,7 @@ bool Watcher::hear_changes(const Auditor::News& audit) {
 
 void Watcher::hide_strangers() {
   for (const Backlog::Step& step : backlog_.unbegun())
-    addresses_.hear(step.news, step.since - kNewsLag, loaded_->reader);
+    addresses_.hear(step.news, step.since, loaded_->reader);
 }
 
 void Watcher::work() {
@@ -84,7 +82,7 @@ void Watcher::work() {
     const Backlog::Step& step = backlog_.begin_step(is_countable ? bindings_.scene() : std::nullopt);
     step_began_at_ = io::monotonic_now();
     add_troubles(troubles_ = {});
-    step.settings ? change_ports(step) : follow(step.news, step.since - kNewsLag);
+    step.settings ? change_ports(step) : follow(step.news, step.since);
     backlog_.end_step();
     step_began_at_ = kForever;
   }
@@ -103,19 +101,20 @@ void Watcher::follow(const LinkNews& news, Nanos since) {
 void Watcher::count_instead(Sink& sink) {
   const Nanos start = io::monotonic_now();
   Auditor& auditor = loaded_->hooks->auditor();
-  if (start < next_count_ || std::min(backlog_.since(), auditor.round_began_at()) > start - kLongWork) return;
+  if (start < next_count_ ||
+      std::min(backlog_.since() + kNewsLag, auditor.round_began_at()) > start - kLongWork)
+    return;
   const std::optional<Backlog::Stakes> stakes = backlog_.stakes();
   const auto passed = stakes ? counts_of_links(stakes->silent) : std::nullopt;
   const auto is_silent = [&](int index) {
     return passed->contains(index) && passed->at(index).received.bytes + passed->at(index).sent.bytes == 0;
   };
   const auto unread =
-      passed ? lapses_for_unread(stakes->unread, std::max(backlog_.since() - kNewsLag, counted_through_))
-             : std::nullopt;
+      passed ? lapses_for_unread(stakes->unread, std::max(backlog_.since(), counted_through_)) : std::nullopt;
   if (unread && (unread->empty() || backlog_.since() < start - kVeryLongWork) &&
       std::ranges::all_of(stakes->silent, is_silent) && std::ranges::all_of(stakes->gone, has_gone)) {
-    const Nanos counted =
-        std::min({heard_at_, queues_.owed_from(), auditor.counted_through(stakes->watched, step_began_at_)});
+    const Nanos counted = std::min({heard_at_ - kNewsLag, queues_.owed_from(),
+                                    auditor.counted_through(stakes->watched, step_began_at_)});
     if (counted > counted_through_) std::ranges::for_each(*unread, std::bind_front(&Sink::add_lapse, &sink));
     counted_through_ = std::max(counted_through_, counted);
   }
@@ -149,7 +148,7 @@ Watcher::Births Watcher::rebind(const LinkNews& news, Nanos since) {
 
 // Linux closes an interface before it takes its programs off, so one that has gone has passed nothing unseen,
 // unless its filters changed first, or its audit was left open. One that lives on may pass anything.
-void Watcher::note_departure(SideId id, int interface, const tap::Guest& guest, const LinkNews& news,
+void Watcher::note_departure(SideId id, int interface, const tap::PortAddresses& guest, const LinkNews& news,
                              Nanos since) {
   for (const Spot& spot : sides_.at(id).spots) {
     if (spot.hook.interface != interface) continue;
@@ -191,7 +190,7 @@ void Watcher::hear_audit(const Auditor::News& news, Sink& sink) {
           bypassed_[id].insert_or_assign(bypass.interface, std::pair(now + kBypassIsTrouble, why)).second)
         spdlog::warn("chain {} is not watched: {}", side.name, why.message);
       if (bypass.packets && !side.removed) {
-        sink.add_lapse({Lapse::Kind::kDoubt, id.second, bypass.since, now,
+        sink.add_lapse({Lapse::Kind::kDoubt, id.second, std::max(bypass.since, counted_through_), now,
                         *bypass.packets * side.one_missed.packets, id.first, guest_at(id, spot.hook)});
       } else {
         extend_unwatched(id, bypass.since, guest_at(id, spot.hook));
@@ -216,14 +215,19 @@ void Watcher::hear_far_end(int interface, const Auditor::FarEnd& far_end) {
   }
 }
 
+// None is owed for a time that counts have vouched for.
 void Watcher::tell_unwatched(Sink& sink) {
-  for (const Lapse& lapse : std::exchange(untold_, {})) sink.add_lapse(lapse);
+  for (Lapse& lapse : std::exchange(untold_, {})) {
+    if (lapse.kind != Lapse::Kind::kCongested) lapse.from = std::max(lapse.from, counted_through_);
+    sink.add_lapse(lapse);
+  }
   for (auto& [id, guests] : unwatched_) {
     const bool is_removed = sides_.at(id).removed;
     for (auto& [guest, since] : guests) {
       const Nanos now = io::monotonic_now();
       sink.add_lapse({is_removed ? Lapse::Kind::kRemoved : Lapse::Kind::kUnwatched, id.second,
-                      std::exchange(since, now), now, 0, id.first, is_removed ? tap::Guest() : guest});
+                      std::max(std::exchange(since, now), counted_through_), now, 0, id.first,
+                      is_removed ? tap::PortAddresses() : guest});
     }
     if (backlog_.empty()) std::erase_if(guests, [&](const auto& each) { return !!check(id, each.first); });
   }

@@ -44,7 +44,13 @@ void ExitTap::handle(Side side, std::span<const Arrival> arrivals, Nanos /*now*/
                              [&](ExitChain& chain, const Arrival& arrival, const auto& packet) {
                                if (chain.flooded)
                                  chain.mark_if_flooded(arrival, packet, loggable(arrival.time));
-                               chain.log.add(packet, loggable(arrival.time));
+                               if (arrival.is_nameless) [[unlikely]] {
+                                 packet::Digested nameless = packet;
+                                 nameless.connection = {};
+                                 chain.log.add(nameless, loggable(arrival.time));
+                               } else {
+                                 chain.log.add(packet, loggable(arrival.time));
+                               }
                                send(chain, chain.next, arrival.datagram);
                              });
 }

@@ -13,14 +13,14 @@ constexpr Nanos kJoinGap = kMillisecond;
 constexpr Nanos kJoinReach = 20 * kMillisecond;  // The most by which a lapse grows at either end.
 
 bool same_cause(const Lapse& a, const Lapse& b) {
-  return a.kind == b.kind && a.side == b.side && a.guest == b.guest;
+  return a.kind == b.kind && a.side == b.side && a.port == b.port;
 }
 
 Lapse joined(Lapse lapse, const Lapse& other) {
   lapse.from = std::min(lapse.from, other.from);
   lapse.to = std::max(lapse.to, other.to);
   lapse.packets += other.packets;
-  lapse.guest = either(lapse.guest, other.guest);
+  lapse.port = either(lapse.port, other.port);
   return lapse;
 }
 
@@ -33,7 +33,7 @@ Nanos length(const Lapse& lapse) { return lapse.to - lapse.from; }
 bool lie_close(const Lapse& a, const Lapse& b) {
   const Nanos both = length(joined(a, b));
   if (both > length(a) + length(b) + kJoinGap) return false;
-  if (is_boundless(a) || is_mere_doubt(joined(a, b)) || (!a.guest.empty() && a.packets + b.packets == 0))
+  if (is_boundless(a) || is_mere_doubt(joined(a, b)) || (!a.port.empty() && a.packets + b.packets == 0))
     return true;
   return a.kind == Lapse::Kind::kStall ? std::abs(a.from - b.from) <= kJoinReach : both <= kJoinReach;
 }

@@ -15,9 +15,9 @@ inline constexpr Nanos kLeastStall = 100 * kMillisecond;
 // A tap's lapses. Each reader gets each once: those that name no chain, and those of the chains that it
 // reads.
 //
-// A lapse is an excuse, so two become one only if they have the same chain, kind, side and guest, and lie
+// A lapse is an excuse, so two become one only if they have the same chain, kind, side and port, and lie
 // close together. None is forgotten while its chain lives: past a bound, the closest of the older half are
-// joined, whatever their guests.
+// joined, whatever their ports.
 class LapseLog {
  public:
   static constexpr size_t kMaxLapses = 2048;  // Of each chain, and of none.

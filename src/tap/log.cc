@@ -72,6 +72,7 @@ void Log::close_with(const PackedPackets& packets) {
   const Nanos first = open_.first;
   const Nanos last = open_.last;
   open_.link_talk = std::exchange(link_talk_, 0);
+  open_.headers = std::exchange(headers_, {});
   if (marked_ && !packets.empty()) open_.marked = marked_->take_for(packets, first, last);
   summarize(packets);
   if (!aliases_.empty()) take_aliases(packets);

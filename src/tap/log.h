@@ -64,6 +64,7 @@ class alignas(kCacheLine) Log {
   void add_alias(const Alias& alias) { aliases_.emplace(alias.packet, alias); }
   bool has_alias(Digest packet) const { return aliases_.contains(packet); }  // In no closed run.
   void add_routed(const RoutedHeader& header, Nanos time);
+  void add_header(const Header& header) { headers_.push_back(header); }
   bool add_marked(Marked frame, bool is_logged);  // As in MarkedQueue.
 
   // Closes the open run, if there is one. A pull does this too.
@@ -191,6 +192,7 @@ class alignas(kCacheLine) Log {
   uint32_t link_talk_ = 0;
   bool seamless_ = false;
   std::multimap<Digest, Alias> aliases_;   // Of packets that are in no closed run yet.
+  std::vector<Header> headers_;            // For the next run that closes.
   std::unique_ptr<RoutedHeaders> routed_;  // Most logs never need these.
   std::unique_ptr<MarkedQueue> marked_;
 

@@ -28,8 +28,8 @@
 //
 //   answer     = u8 version, u64 boot, zig now, ago through, u8 flags, zig wall offset?, ago woke?,
 //                u64 machine?, [lapse], [news], [evidence]
-//   lapse      = u8 (has guest * 128 + kind * 2 + side), ago to, zig (to - from), var packets, var chain,
-//                guest?
+//   lapse      = u8 (has port * 128 + kind * 2 + side), ago to, zig (to - from), var packets, var chain,
+//                port?
 //   evidence   = question, details, [u48 sum]
 //
 // A pull of kind 0 is a sweep, one of kind 1 has only questions, and one of kind 2 ends with the chains that
@@ -205,29 +205,29 @@ std::optional<Placing> read_placing(Reader& in) {
   return placing;
 }
 
-constexpr uint64_t kHasGuest = 128;
+constexpr uint64_t kHasPort = 128;
 
 void write_lapse(Writer& out, const Lapse& lapse, Nanos now) {
   out.fixed(static_cast<uint8_t>(lapse.kind) << 1 | static_cast<uint8_t>(lapse.side) |
-                (lapse.guest.empty() ? 0 : kHasGuest),
+                (lapse.port.empty() ? 0 : kHasPort),
             1);
   write_time(out, lapse.to, now);
   write_time(out, lapse.from, lapse.to);
   out.varint(lapse.packets);
   out.varint(lapse.chain);
-  if (!lapse.guest.empty()) write_guest(out, lapse.guest);
+  if (!lapse.port.empty()) write_port_addresses(out, lapse.port);
 }
 
 Lapse read_lapse(Reader& in, Nanos now) {
   const uint64_t cause = in.fixed(1);
-  Lapse lapse{.kind = static_cast<Lapse::Kind>((cause & ~kHasGuest) >> 1),
+  Lapse lapse{.kind = static_cast<Lapse::Kind>((cause & ~kHasPort) >> 1),
               .side = static_cast<Side>(cause & 1)};
   if (lapse.kind > Lapse::Kind::kMisaddressed) in.fail();
   lapse.to = read_time(in, now);
   lapse.from = read_time(in, lapse.to);
   lapse.packets = in.varint();
   lapse.chain = in.varint();
-  if ((cause & kHasGuest) != 0) lapse.guest = read_guest(in);
+  if ((cause & kHasPort) != 0) lapse.port = read_port_addresses(in);
   return lapse;
 }
 

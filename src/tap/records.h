@@ -6,8 +6,8 @@
 #include "base/connection.h"
 #include "base/verdict.h"
 #include "packet/sighting.h"
-#include "tap/guest.h"
 #include "tap/marked.h"
+#include "tap/port_addresses.h"
 #include "tap/ties.h"
 #include "timing/legacy/plan.h"
 #include "timing/spells.h"
@@ -183,6 +183,7 @@ struct Run {
   std::vector<Alias> aliases;        // Not a tagger's. By rising `packet`.
   std::vector<RoutedHeader> routed;  // Likewise, by rising `plain`.
   std::vector<Marked> marked;        // Its own frames, and any that were left out before its end.
+  std::vector<Header> headers;       // Some of its own packets' and of the next run's: tap/header_book.h.
   Manifest manifest;                 // Tagger only.
   std::vector<Sighting> sightings;   // Exit only.
 
@@ -197,8 +198,8 @@ struct Run {
 inline size_t weight_of(const Run& run) {
   const Manifest& manifest = run.manifest;
   return 8 + run.sightings.size() + run.unentered.size() + run.absent.size() + 2 * run.ties.size() +
-         2 * run.aliases.size() + 2 * run.routed.size() + 2 * run.marked.size() + 2 * manifest.opened.size() +
-         (manifest.arrivals ? manifest.arrivals->cells.size() / 4 : 0) +
+         2 * run.aliases.size() + 2 * run.routed.size() + 2 * run.marked.size() + 2 * run.headers.size() +
+         2 * manifest.opened.size() + (manifest.arrivals ? manifest.arrivals->cells.size() / 4 : 0) +
          (manifest.round ? manifest.round->blocks.size() + manifest.round->guests.size() : 0);
 }
 
@@ -241,10 +242,10 @@ struct Lapse {
   uint64_t packets = 0;
   ChainId chain = 0;  // 0 if the tap cannot know whose packets they were.
 
-  // A port's, from kEditionOfGuests. At a tagger the lapse is then only about that guest's packets, and at an
-  // exit about those for it. kMisaddressed says that it uses these addresses, for which no exit takes a
+  // A port's, from kEditionOfPortLapses. At a tagger the lapse is then only about that guest's packets, and
+  // at an exit about those for it. kMisaddressed says that it uses these addresses, for which no exit takes a
   // frame.
-  Guest guest;
+  PortAddresses port;
 
   bool operator==(const Lapse&) const = default;
 };

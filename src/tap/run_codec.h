@@ -17,7 +17,7 @@ inline constexpr size_t kSumBytes = 6;
 //                u48 sum of envelopes?, u40 header?, ([absent], envelopes)?, u48 sum of contents?, ties?,
 //                u24 marker?, [opened]?, arrivals?, round?, u32 seat?, [var step to a guest's seat]?,
 //                [var place of a mixed block]?, u16 service?, waits?, var link talk?, aliases?, routed?,
-//                [u56 unentered]?, marked?, sightings?
+//                [u56 unentered]?, marked?, headers?, sightings?
 //   aliases    = var (count * 2 + whether by the former key too),
 //                and by rising digest: u56 digest, u56 alias, u56 former alias?
 //   routed     = the same count,
@@ -40,13 +40,13 @@ inline constexpr size_t kSumBytes = 6;
 // the blocks that hold two connections with one tag. Bit 20 marks the service of the pool's first packet
 // (`src/tap/service_print.h`). Bit 21 marks two varints for each block, the pool's first: the microseconds
 // that its first and last packets waited for a stalled tagger. Bit 19 marks aliases. Bit 23 marks unentered
-// packets, by rising digest, and from edition 6 bit 24 the frames of tap/marked.h. Bit 22 marks routed
-// headers. On the way back, a packet may reach a tap by a plain link or a routed one, since a function need
-// not select what it makes. The tap logs the plain envelope, and lists the other. Times are in microseconds,
-// or with bit 0 the run's two are in milliseconds. A witness rounds its runs' times outward to that. A
-// witness's sum is of the digests. In a manifest file a tagger's is of the tags, and only there while some
-// connection has its own flow. A live tagger sends the sum of contents instead, which is of the digests and
-// envelopes, and no marker.
+// packets, by rising digest, and from edition 6 bit 24 the frames of tap/marked.h, and bit 25 the headers of
+// tap/port_addresses.h. Bit 22 marks routed headers. On the way back, a packet may reach a tap by a plain
+// link or a routed one, since a function need not select what it makes. The tap logs the plain envelope, and
+// lists the other. Times are in microseconds, or with bit 0 the run's two are in milliseconds. A witness
+// rounds its runs' times outward to that. A witness's sum is of the digests. In a manifest file a tagger's is
+// of the tags, and only there while some connection has its own flow. A live tagger sends the sum of contents
+// instead, which is of the digests and envelopes, and no marker.
 //
 //   opened     = u32 tag, zig flow step, var (block * 4 + has connection * 2), connection?
 //   round      = var first number, var (pool block * 2 + has pool), closed?, [u32 tag, closed],

@@ -137,7 +137,7 @@ TEST_F(KeeperTest, N5304_LogsGoOnWhilePortsComeAndGoAndTheKeyChanges) {
   EXPECT_EQ(sink.got[0].size(), 2);
   for (const tap::Lapse& lapse : sink.lapses) {  // Frames may have waited for the new guest.
     EXPECT_EQ(lapse.kind, tap::Lapse::Kind::kUnlogged);
-    EXPECT_THAT(lapse.guest.addresses, testing::ElementsAre(*parse_mac("02:00:00:00:01:02")));
+    EXPECT_THAT(lapse.port.addresses, testing::ElementsAre(*parse_mac("02:00:00:00:01:02")));
   }
 }
 
@@ -288,7 +288,11 @@ class ChurningKeeperTest : public KeeperTest, public testing::WithParamInterface
 
   void check_the_logs() {
     drain();
+    for (; checked_lapses < sink.lapses.size(); ++checked_lapses)
+      EXPECT_GE(sink.lapses[checked_lapses].from, given_out) << "Q38: a lapse is late" << story;
     const Nanos through = watcher->audited_through();
+    EXPECT_GE(through, given_out) << "Q38: it has gone back" << story;
+    given_out = through;
     std::erase_if(owed, [&](const Frame& frame) {
       if (through < frame.to) return false;
       const auto covers = [&](const tap::Lapse& lapse) {
@@ -305,10 +309,12 @@ class ChurningKeeperTest : public KeeperTest, public testing::WithParamInterface
   std::map<int, std::string> names{{1, name_of(1)}};
   std::set<int> strangers;
   std::vector<Frame> owed;
+  Nanos given_out = kLongAgo;
+  size_t checked_lapses = 0;
   uint16_t frames = 0;
   std::string story;
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, ChurningKeeperTest, testing::Range(0, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, ChurningKeeperTest, testing::Range(0, 8));
 
 TEST_P(ChurningKeeperTest, LogsNeverPassAFrameThatTheyNeitherHaveNorExcuse) {
   lock.emplace();

@@ -953,7 +953,7 @@ TEST_F(PortsTest, R802_FramesThatWaitForANewGuestAreALapseAtOnceAndWhenItReadsTh
       EXPECT_EQ(sink.lapses[0].kind, edition == kEdition ? Lapse::Kind::kUnlogged : Lapse::Kind::kDoubt);
       EXPECT_EQ(sink.lapses[0].packets,
                 has_qdisc ? 1 : LinkCounter::of(index_of("vm"), Point::Direction::kTx)->ring);
-      EXPECT_EQ(sink.lapses[0].guest.empty(), edition != kEdition);
+      EXPECT_EQ(sink.lapses[0].port.empty(), edition != kEdition);
       await_audit();
       ASSERT_GT(read(guest.get(), frame.data(), frame.size()), 0);
       await_audit();
@@ -982,7 +982,7 @@ TEST_F(PortsTest, N5303_EachOfAPortsLapsesNamesItsGuest) {
     drain();
     ASSERT_FALSE(sink.lapses.empty());
     for (const Lapse& lapse : std::exchange(sink.lapses, {}))
-      EXPECT_EQ(lapse.guest, (tap::Guest{{*parse_mac(kGuest)}, has_others}));
+      EXPECT_EQ(lapse.port, (tap::PortAddresses{{*parse_mac(kGuest)}, has_others}));
   };
   put_port(kGuest, "vm", "tx mac own");
   boot(kGuest);
@@ -1000,16 +1000,32 @@ TEST_F(PortsTest, V407_APortThatLeavesOutItsGuestsNewAddressIsBlindUntilItsRowHa
   boot(kGuest);
   put_port(kGuest, "vm", "tx mac own");
   await_audit();
-  const Nanos before = io::monotonic_now();
   take_address(kStranger);
+  const Nanos changed = io::monotonic_now();
   await_audit();
-  EXPECT_TRUE(unwatched(1, Side::kIn, before, watcher->through()));
+  EXPECT_TRUE(unwatched(1, Side::kIn, changed, watcher->through()));
   EXPECT_EQ(state_of(0), pb::PortStates::BLIND);
   settings.mutable_ports(0)->add_macs(kStranger);
   watcher->set_chain(settings);
   EXPECT_EQ(state_of(0), pb::PortStates::WATCHED);
   sink = {};
   expect_no_lapse();
+}
+
+TEST_F(PortsTest, Q26_ABroadcastToATapDeviceIsNamedOnlyBesideItsGuestsOwnFrames) {
+  const io::Descriptor guest = boot_on_tap_device("fe:00:00:00:01:01");
+  put_port(kGuest, "vm", "tx mac own");
+  const auto send_to = [&](const char* receiver) {
+    Packet frame = numbered_frame(1);
+    std::ranges::copy(*parse_mac(receiver), frame.begin());
+    send(frame, {}, "vm");
+  };
+  for (const char* receiver : {"06:00:00:00:01:01", kGuest}) {
+    send_to(receiver);
+    send_to("ff:ff:ff:ff:ff:ff");
+    drain();
+    EXPECT_EQ(sink.is_nameless, receiver != kGuest);
+  }
 }
 
 // A tagger, with one guest on a tap device.
@@ -1053,7 +1069,7 @@ TEST_F(SendingPortTest, V407_AnAddressThatTheRowLacksIsToldOf) {
   EXPECT_EQ(state_of(0), pb::PortStates::BLIND);
   ASSERT_FALSE(sink.lapses.empty());
   EXPECT_EQ(sink.lapses[0].kind, Lapse::Kind::kMisaddressed);
-  EXPECT_EQ(sink.lapses[0].guest, tap::Guest{{*parse_mac(kStranger)}});
+  EXPECT_EQ(sink.lapses[0].port, tap::PortAddresses{{*parse_mac(kStranger)}});
   EXPECT_EQ(watcher->stats().trouble, "") << "a tenant must not fail the node's health check";
 }
 

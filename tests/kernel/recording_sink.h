@@ -54,6 +54,7 @@ struct RecordingSink : Sink {
         packet::restore_id(frame, arrival.raised_id);
       times.push_back(arrival.time);
       outer_ecn = arrival.outer_ecn;
+      is_nameless = arrival.is_nameless;
       story += (arrival.astray ? "IO" : "io")[static_cast<size_t>(side)];
     }
   }
@@ -79,8 +80,9 @@ struct RecordingSink : Sink {
   std::vector<Nanos> times;
   std::vector<tap::Lapse> lapses;
   uint64_t unselected = 0;
-  uint8_t outer_ecn = 0;  // Of the last.
-  std::string story;      // A letter for each packet or lapse. One that is astray has a capital.
+  uint8_t outer_ecn = 0;     // Of the last.
+  bool is_nameless = false;  // Likewise.
+  std::string story;         // A letter for each packet or lapse. One that is astray has a capital.
 };
 
 }  // namespace cw::kernel

@@ -13,7 +13,7 @@ namespace cw::recover {
 
 // Says what the taps' marks excuse, to a core and to a count alike. README.md in this folder has the rules.
 // Times are on the timeline, and a cause is a recover::Cause that names the frame's sender or its tap.
-class MarkedFrames : public decide::Excuses {
+class MarkedFrames {
  public:
   // How an honest hop may lose a frame.
   enum class Loss : uint8_t {
@@ -42,10 +42,11 @@ class MarkedFrames : public decide::Excuses {
     add_hidden(time, Troubles::kAny);
   }
 
-  decide::Excuse for_extra(int hop, const decide::Seen& exit, uint64_t digest, Nanos now) override;
-  decide::Excuse for_missing(int hop, const decide::Seen& entry, uint64_t digest, Nanos now) override;
-  bool would_excuse(int hop, decide::Source entry, uint64_t digest) const override;
-  void lose_unnamed(int hop, const decide::Seen& entries, uint32_t packets) override;
+  // These four are as in decide::Excuses.
+  decide::Excuse for_extra(int hop, const decide::Seen& exit, uint64_t digest, Nanos now);
+  decide::Excuse for_missing(int hop, const decide::Seen& entry, uint64_t digest, Nanos now);
+  bool would_excuse(int hop, decide::Source entry, uint64_t digest) const;
+  void lose_unnamed(int hop, const decide::Seen& entries, uint32_t packets);
   // for_missing() in two steps, for a count, which has no names of what is missing.
   decide::Excuse for_loss(int hop, decide::Source entry, Loss loss) const;
   Answers& answers() { return answers_; }

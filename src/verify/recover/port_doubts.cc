@@ -12,7 +12,7 @@ using Kind = tap::Lapse::Kind;
 
 // A tap may hold a packet that it has logged, and so may the link.
 constexpr Nanos kLongestWay = decide::kStallLimit + 500 * kMillisecond;
-constexpr Nanos kAllIsToldAfter = 40 * kSecond;
+constexpr Nanos kAllIsAskedAfter = 15 * kSecond;
 
 uint64_t key_of(const MacAddress& address) {
   uint64_t key = 0;
@@ -20,7 +20,7 @@ uint64_t key_of(const MacAddress& address) {
   return key;
 }
 
-bool has(const tap::Guest& guest, const MacAddress& address) {
+bool has(const tap::PortAddresses& guest, const MacAddress& address) {
   return std::ranges::binary_search(guest.addresses, address);
 }
 
@@ -40,13 +40,13 @@ bool PortDoubts::add(decide::Source source, const tap::Lapse& lapse, Bounds time
   const bool is_unlogged =
       lapse.kind == Kind::kUnlogged || lapse.kind == Kind::kDoubt || lapse.kind == Kind::kUnwatched;
   const bool is_unlisted = lapse.kind == Kind::kMisaddressed && source.point == 0;
-  if (lapse.guest.empty() || !(is_unlisted || (is_unlogged && (is_of_exit || source.point == 0))))
+  if (lapse.port.empty() || !(is_unlisted || (is_unlogged && (is_of_exit || source.point == 0))))
     return false;
   const Doubt doubt{source,
                     is_unlisted  ? Excuses::kMissingIfUnlogged
                     : is_of_exit ? Excuses::kMissing
                                  : Excuses::kExtra,
-                    time, lapse.guest, is_unlisted || tap::is_boundless(lapse) ? UINT64_MAX : lapse.packets};
+                    time, lapse.port, is_unlisted || tap::is_boundless(lapse) ? UINT64_MAX : lapse.packets};
   const auto earlier = std::ranges::find_if(doubts_, [&](const Doubt& each) {
     return each.source == source && each.excuses == doubt.excuses && each.guest == doubt.guest &&
            (each.count == UINT64_MAX) == (doubt.count == UINT64_MAX) && each.time.lo <= time.lo &&
@@ -70,12 +70,14 @@ void PortDoubts::learn(decide::Source source, std::span<const tap::Header> heade
   }
 }
 
-void PortDoubts::forget_before(Nanos now) {
-  std::erase_if(doubts_, [now](const Doubt& doubt) { return doubt.time.hi + kAllIsToldAfter < now; });
+void PortDoubts::advance(Nanos now) {
+  now_ = now;
+  std::erase_if(doubts_, [now](const Doubt& doubt) { return doubt.time.hi + kAllIsAskedAfter < now; });
 }
 
 bool PortDoubts::is_from_taggers(int hop) const {
-  return hop == 0 || (shape_[hop].kind != decide::Hop::kFunction && std::ranges::count(shape_[hop].from, 0) > 0);
+  return hop == 0 ||
+         (shape_[hop].kind != decide::Hop::kFunction && std::ranges::count(shape_[hop].from, 0) > 0);
 }
 
 // A router gives a frame other addresses.
@@ -88,22 +90,27 @@ bool PortDoubts::may_have_sent(const Doubt& doubt, const decide::Seen& exit) {
          exit.lo <= doubt.time.hi + kLongestWay;
 }
 
+bool PortDoubts::may_be_for(const Doubt& doubt, int hop, Envelope envelope) const {
+  if (doubt.excuses == Excuses::kExtra || std::cmp_not_equal(hop + 1, shape_.size())) return false;
+  const tap::Header* header = header_of(hop, envelope);
+  if (header == nullptr || packet::is_group(header->to[0])) return doubt.excuses == Excuses::kMissing;
+  const bool is_known =
+      receivers_.find(key_of(header->to)) != nullptr || std::ranges::count(of_settings_, header->to) > 0;
+  return has(doubt.guest, header->to) ? doubt.excuses == Excuses::kMissing || !is_known
+                                      : doubt.guest.has_others && !is_known;
+}
+
+bool PortDoubts::may_excuse_missing(int hop, Envelope envelope) const {
+  return std::ranges::any_of(doubts_, [&](const Doubt& doubt) {
+    return now_ <= doubt.time.hi + kLongestWay && may_be_for(doubt, hop, envelope);
+  });
+}
+
 std::optional<decide::Source> PortDoubts::take_missing(int hop, const decide::Seen& entry,
                                                        Envelope envelope) {
-  if (doubts_.empty() || std::cmp_not_equal(hop + 1, shape_.size())) return std::nullopt;
-  const tap::Header* header = header_of(hop, envelope);
-  const bool is_anyones = header == nullptr || packet::is_group(header->to[0]);
-  const bool is_known = !is_anyones && (receivers_.find(key_of(header->to)) != nullptr ||
-                                        std::ranges::count(of_settings_, header->to) > 0);
   for (Doubt& doubt : doubts_) {
-    if (doubt.excuses == Excuses::kExtra || entry.lo > doubt.time.hi ||
-        entry.hi + kLongestWay < doubt.time.lo)
-      continue;
-    const bool fits =
-        doubt.excuses == Excuses::kMissingIfUnlogged
-            ? !is_anyones && !is_known && has(doubt.guest, header->to)
-            : is_anyones || has(doubt.guest, header->to) || (doubt.guest.has_others && !is_known);
-    if (fits && doubt.used[hop] < doubt.count) return ++doubt.used[hop], doubt.source;
+    const bool is_in_time = entry.lo <= doubt.time.hi && doubt.time.lo <= entry.hi + kLongestWay;
+    if (is_in_time && may_be_for(doubt, hop, envelope) && doubt.spend(hop)) return doubt.source;
   }
   return std::nullopt;
 }
@@ -116,8 +123,7 @@ std::optional<decide::Source> PortDoubts::take_extra(int hop, const decide::Seen
   for (Doubt& doubt : doubts_) {
     const bool fits =
         header == nullptr || has(doubt.guest, header->from) || (doubt.guest.has_others && !is_known);
-    if (fits && may_have_sent(doubt, exit) && doubt.used[hop] < doubt.count)
-      return ++doubt.used[hop], doubt.source;
+    if (fits && may_have_sent(doubt, exit) && doubt.spend(hop)) return doubt.source;
   }
   return std::nullopt;
 }

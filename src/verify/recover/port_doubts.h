@@ -10,9 +10,9 @@
 
 namespace cw::recover {
 
-// The lapses that are one port's (tap/guest.h). A gap would excuse any packet of its time. Such a lapse
-// excuses only those that may be its guest's: an extra one on a link from the taggers, or a missing one on
-// the link to the exits. A packet whose addresses are not known may be anyone's.
+// The lapses that are one port's (tap/port_addresses.h). A gap would excuse any packet of its time. Such a
+// lapse excuses only those that may be its guest's: an extra one on a link from the taggers, or a missing one
+// on the link to the exits. A packet whose addresses are not known may be anyone's.
 class PortDoubts {
  public:
   explicit PortDoubts(const pb::Chain& chain);
@@ -20,11 +20,12 @@ class PortDoubts {
   // Returns false if it cannot take the lapse, which is then a gap.
   bool add(decide::Source source, const tap::Lapse& lapse, Bounds time);
   void learn(decide::Source source, std::span<const tap::Header> headers, Nanos time);
-  void forget_before(Nanos now);  // The core's present.
+  void advance(Nanos now);  // The core's present.
 
   // The tap whose lapse excuses the packet, if any. That uses up one of its count.
   std::optional<decide::Source> take_missing(int hop, const decide::Seen& entry, Envelope envelope);
   std::optional<decide::Source> take_extra(int hop, const decide::Seen& exit, Envelope envelope);
+  bool may_excuse_missing(int hop, Envelope envelope) const;  // For a packet that is inside now.
 
   // The taggers with a port that they did not watch then. Its guest may have sent under a neighbour's
   // address.
@@ -42,18 +43,22 @@ class PortDoubts {
     decide::Source source;
     Excuses excuses = Excuses::kExtra;
     Bounds time;
-    tap::Guest guest;
+    tap::PortAddresses guest;
     uint64_t count = 0;
     std::map<int, uint64_t> used;  // By hop, since a mirror has a copy of each packet.
+
+    bool spend(int hop) { return used[hop]++ < count; }
   };
 
   bool is_from_taggers(int hop) const;
   const tap::Header* header_of(int hop, Envelope envelope) const;
+  bool may_be_for(const Doubt& doubt, int hop, Envelope envelope) const;
   static bool may_have_sent(const Doubt& doubt, const decide::Seen& exit);
 
   decide::Chain shape_;
   std::vector<MacAddress> of_settings_;
   std::vector<Doubt> doubts_;
+  Nanos now_ = kLongAgo;
   packet::RecentTable<tap::Header> headers_{kMemory};
   packet::RecentTable<bool> senders_{kMemory};    // The addresses that taggers have logged frames from,
   packet::RecentTable<bool> receivers_{kMemory};  // and exits for.

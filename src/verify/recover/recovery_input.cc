@@ -51,11 +51,19 @@ bool Recovery::start(size_t index, const tap::LogStart& given, Nanos offset, Nan
 
 void Recovery::add(size_t index, tap::Run&& run, Nanos offset, Nanos error) {
   addressing_.add(run.sightings, offset);
+  port_doubts_.learn(sources_[index].id, run.headers, run.last + offset);
   sources_[index].log.add(std::move(run), offset, error_at(sources_[index], error));
 }
 
-void Recovery::add(size_t index, const tap::Lapse& lapse, Nanos offset, Nanos error) {
-  if (!gaps_.concerns(sources_[index].id, lapse)) return;
+bool Recovery::add(size_t index, const tap::Lapse& lapse, Nanos offset, Nanos error) {
+  if (!gaps_.concerns(sources_[index].id, lapse)) return false;
+  if (add_port_doubt(sources_[index].id, lapse, {lapse.from + offset - error, lapse.to + offset + error}))
+    return true;
+  add_to_all(index, lapse, offset, error);
+  return false;
+}
+
+void Recovery::add_to_all(size_t index, const tap::Lapse& lapse, Nanos offset, Nanos error) {
   if (lapse.kind == tap::Lapse::Kind::kStall) {
     const Bounds time{lapse.from + offset - error, lapse.to + offset + error};
     if (time.hi - time.lo > Answers::kLongestStall) marked_.add_stall(time);

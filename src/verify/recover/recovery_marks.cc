@@ -1,12 +1,56 @@
-// How a Recovery tells its MarkedFrames what the taps have marked, and what they may have missed.
+// How a Recovery tells its MarkedFrames what the taps have marked, and what they may have missed, and how it
+// answers the core from those and its PortDoubts.
 #include "tap/marking.h"
 #include "verify/recover/recovery.h"
 
 namespace cw::recover {
+namespace {
+
+bool spares_it(const decide::Excuse& excuse) {
+  return excuse.kind == decide::Excuse::kFree || excuse.kind == decide::Excuse::kDoubted;
+}
+
+decide::Excuse doubted_by(decide::Source tap) {
+  return {decide::Excuse::kDoubted, Cause{tap, Reason::kTapBlind}.packed()};
+}
+
+}  // namespace
+
+// A link may copy or answer what a port has sent unlogged.
+bool Recovery::add_port_doubt(decide::Source source, const tap::Lapse& lapse, Bounds time) {
+  if (!port_doubts_.add(source, lapse, time)) return false;
+  if (source.point != 0 || lapse.kind == tap::Lapse::Kind::kMisaddressed) return true;
+  const uint64_t packets = tap::is_boundless(lapse) ? Troubles::kAny : lapse.packets;
+  marked_.add_unlogged(time, packets);
+  marked_.add_hidden(time, packets);
+  return true;
+}
+
+decide::Excuse Recovery::for_extra(int hop, const decide::Seen& exit, const decide::Names& names, Nanos now) {
+  const decide::Excuse marked = marked_.for_extra(hop, exit, names.digest, now);
+  const auto tap = spares_it(marked) ? std::nullopt : port_doubts_.take_extra(hop, exit, names.envelope);
+  return tap ? doubted_by(*tap) : marked;
+}
+
+decide::Excuse Recovery::for_missing(int hop, const decide::Seen& entry, const decide::Names& names,
+                                     Nanos now) {
+  const decide::Excuse marked = marked_.for_missing(hop, entry, names.digest, now);
+  const auto tap = spares_it(marked) ? std::nullopt : port_doubts_.take_missing(hop, entry, names.envelope);
+  return tap ? doubted_by(*tap) : marked;
+}
+
+bool Recovery::would_excuse(int hop, decide::Source entry, const decide::Names& names) const {
+  return marked_.would_excuse(hop, entry, names.digest) ||
+         port_doubts_.may_excuse_missing(hop, names.envelope);
+}
+
+void Recovery::lose_unnamed(int hop, const decide::Seen& entries, uint32_t packets) {
+  marked_.lose_unnamed(hop, entries, packets);
+}
 
 // A saved core has had gaps that a replay does not meet again.
 void Recovery::begin_marks(decide::Core& core) {
-  core.set_excuses(&marked_);
+  core.set_excuses(this);
   marked_.begin(core.now() - 2 * tap::kMaxRunTime - seam_error_);
   const Nanos troubled_until = core.troubled_until();
   if (troubled_until >= core.now()) marked_.add_stall({kLongAgo, std::min(troubled_until, core.now())});
@@ -44,6 +88,7 @@ Answers::Saved Recovery::saved_answers(Nanos now) const {
 }
 
 void Recovery::add_unanswered(const decide::Core& core, decide::Output& output) {
+  port_doubts_.advance(core.now());
   if (is_replaying()) return;
   if (std::ranges::count(output.doubts, decide::kOverCap, &decide::Doubt::cause) > 0)
     marked_.add_hidden({now_, core.now()}, Troubles::kAny);

@@ -11,7 +11,7 @@ import os
 import socket
 import time
 
-from harness import OUTSIDE, Tap, findings, mac, main, raw
+from harness import OUTSIDE, Tap, findings, mac, main, raw, within
 from testbed import frames
 from testbed.script import CONTROL, paced
 
@@ -32,6 +32,11 @@ def job(cloud):
     for serial in paced(100, 2):
         ends = dict(src=socket.inet_aton(STRANGER), dst=socket.inet_aton(OUTSIDE), macs=raw(mac(201)) + raw(own))
         os.write(stranger.file, frames.udp(4000, b"number %d" % serial, 7777, ident=serial, **ends))
+    line = within("s2", socket.socket, socket.AF_PACKET, socket.SOCK_RAW)
+    within("s2", line.bind, ("tap0", 0))
+    for serial in paced(20, 1):  # The stranger's own network sends it multicasts.
+        ends = dict(src=socket.inet_aton(STRANGER), dst=socket.inet_aton("239.0.0.1"))
+        line.send(frames.udp(4000, b"number %d" % serial, 7777, macs=raw("01:00:5e:00:00:01") + raw(mac(201)), **ends))
     is_shown = STRANGER in json.dumps([verdicts := cloud.verdicts(), cloud.incidents()])
     return is_shown, f"the stranger is shown: {is_shown}; findings: {findings(verdicts, 'src_ip', 'dest_port')}"
 

@@ -1,4 +1,4 @@
-#include "tap/guest.h"
+#include "tap/port_addresses.h"
 
 #include <algorithm>
 
@@ -19,24 +19,25 @@ MacAddress read_address(Reader& in) {
 
 }  // namespace
 
-Guest either(const Guest& a, const Guest& b) {
-  Guest both{.has_others = a.has_others || b.has_others};
+PortAddresses either(const PortAddresses& a, const PortAddresses& b) {
+  PortAddresses both{.has_others = a.has_others || b.has_others};
   std::ranges::set_union(a.addresses, b.addresses, std::back_inserter(both.addresses));
-  return a.empty() || b.empty() || both.addresses.size() > Guest::kMostAddresses ? Guest() : both;
+  return a.empty() || b.empty() || both.addresses.size() > PortAddresses::kMostAddresses ? PortAddresses()
+                                                                                         : both;
 }
 
-void write_guest(Writer& out, const Guest& guest) {
-  out.varint(guest.addresses.size() << 1 | (guest.has_others ? 1 : 0));
-  for (const MacAddress& address : guest.addresses) write_address(out, address);
+void write_port_addresses(Writer& out, const PortAddresses& port) {
+  out.varint(port.addresses.size() << 1 | (port.has_others ? 1 : 0));
+  for (const MacAddress& address : port.addresses) write_address(out, address);
 }
 
-Guest read_guest(Reader& in) {
+PortAddresses read_port_addresses(Reader& in) {
   const uint64_t head = in.varint();
-  if (head >> 1 == 0 || head >> 1 > Guest::kMostAddresses) in.fail();
-  Guest guest{.has_others = (head & 1) != 0};
-  while (in.ok() && guest.addresses.size() < head >> 1) guest.addresses.push_back(read_address(in));
-  if (!std::ranges::is_sorted(guest.addresses)) in.fail();
-  return guest;
+  if (head >> 1 == 0 || head >> 1 > PortAddresses::kMostAddresses) in.fail();
+  PortAddresses port{.has_others = (head & 1) != 0};
+  while (in.ok() && port.addresses.size() < head >> 1) port.addresses.push_back(read_address(in));
+  if (!std::ranges::is_sorted(port.addresses)) in.fail();
+  return port;
 }
 
 void write_headers(Writer& out, const std::vector<Header>& headers) {

@@ -9,20 +9,20 @@
 // hash of each packet's headers. So a lapse names its guest, and the taps say which hash has which addresses.
 namespace cw::tap {
 
-inline constexpr Edition kEditionOfGuests = 6;
+inline constexpr Edition kEditionOfPortLapses = 6;
 
 // Whose frames a lapse is about. With no addresses they may be anyone's.
-struct Guest {
+struct PortAddresses {
   static constexpr size_t kMostAddresses = 32;
 
   std::vector<MacAddress> addresses;  // In order.
   bool has_others = false;            // It may also use any address that is not known to be in use elsewhere.
 
   bool empty() const { return addresses.empty(); }
-  auto operator<=>(const Guest&) const = default;
+  auto operator<=>(const PortAddresses&) const = default;
 };
 
-Guest either(const Guest& a, const Guest& b);
+PortAddresses either(const PortAddresses& a, const PortAddresses& b);
 
 struct Header {
   Envelope keyed = 0;  // Only the bits under kHeaderMask.
@@ -37,10 +37,10 @@ inline constexpr Nanos kRepeatHeadersEvery = 3 * kSecond;
 
 // In pull_codec.cc's notation:
 //
-//   guest   = var (count * 2 + has others), u48 address for each
+//   port    = var (count * 2 + has others), u48 address for each
 //   headers = [u56 keyed, u48 to, u48 from]
-void write_guest(Writer& out, const Guest& guest);
-Guest read_guest(Reader& in);
+void write_port_addresses(Writer& out, const PortAddresses& port);
+PortAddresses read_port_addresses(Reader& in);
 void write_headers(Writer& out, const std::vector<Header>& headers);
 std::vector<Header> read_headers(Reader& in);
 

@@ -1,0 +1,12 @@
+# Q15: A stranger's veth with a stopped guest's name hides the drops of the chain's other guests.
+
+Status: fixed
+Class: CLEAN
+
+**Found by.** A model that tested the real programs of 0.7.0, and had written none of them. Its figures are not our runs. 0 of 20 drops were told.
+
+**Cause.** Such a veth may be the guest's own with a new address, so the port is blind ([N4606](N4606-port-changes-before-it-is-seen.md)). A blind port blinded its whole side.
+
+**Fix.** It is still blind, and `status` says so until its row is deleted. But [its lapse is its own](../port-doubts.md).
+
+**Test.** `PortsTest.N5303_EachOfAPortsLapsesNamesItsGuest`, `PortDoubts.N5303_*`, and `tests/bugs/cloud/strangers_veth_hides_a_chains_drops.py`.

@@ -1,0 +1,20 @@
+# V407: After a guest changes its address its port reads `watched`, but forgeries to it get no finding, and what it receives reads `drop`.
+
+Status: fixed
+Class: CLEAN
+
+**Found by.** A model that tested the real programs of 0.7.0, and had written none of them. Its figures are not our runs.
+
+**Cause.** `mac own` stands for the row's addresses, and an exit leaves out a frame for any other without a word.
+
+**Rule.** A port whose guest can get frames unseen is not watched.
+
+- The audit reads a veth's far end each time that it counts. If that has an address which the point leaves out, the port is blind from the last audit on.
+- A tap device shows nothing, but the tagger sees its guest's frames. One from an address that the row lacks makes the port `blind` for 30 s, with a `misaddressed` record. Packets for that address are then doubted, unless an exit logs frames for it, so a guest that takes a neighbour's address hides none of its drops.
+  This does not fail `status`, since any tenant can cause it.
+
+To follow the new address instead would let a guest take a neighbour's, and have the switch's floods read as deliveries.
+
+A receiver that listens to an address and never shows it gets frames unseen. That is the [stated cost](../senders-addresses.md#costs) of leaving out frames for nobody, and is no change of address that a host can see.
+
+**Test.** `PortsTest.V407_*`, `SendingPortTest.V407_*`, `PortDoubts.V407_*`, and `tests/bugs/cloud/watched_port_with_new_address_is_not.py`.
