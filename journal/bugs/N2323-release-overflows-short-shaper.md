@@ -1,6 +1,6 @@
 # N2323: The end of a hold can overflow a short queue or a policer that the tagger cannot see, as on another host, so packets are lost and the function is accused.
 
-Status: limit
+Status: open
 Class: HARM
 
 **Found by.** A tester (a model), on the real programs, trying the first fix of H414.
@@ -50,3 +50,5 @@ A tagger that restarted with no verifier had no proof, and is mended ([N5403](N5
 
 One part is a choice, and no proof covers it: a queue that first overflows while no verifier runs goes on losing packets until one does. To stop all holds then would end that, and leave every chain's backlog without a clean block after each outage.
 A link can also end a chain's holds for good with some tens of aimed drops. Those are told, and `status` says why.
+
+**Reopened** for those two. The second is mended: the limit now expires ([Q50](Q50-aimed-drops-end-holds-for-good.md)), so step 4 of the bound holds for each try, and not for a chain's life. Nothing has been tried for the first, which `Overflows.Open_N2323_*` shows.

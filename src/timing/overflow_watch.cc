@@ -5,7 +5,11 @@
 #include <cmath>
 #include <limits>
 
+#include "timing/harm_expiry.h"
+
 namespace cw::timing {
+
+static_assert(OverflowWatch::kSettling * kMicrosecond < HarmExpiry::kFirstRest);
 
 OverflowWatch::Wealth OverflowWatch::wealth_of(int bits) {
   Wealth wealth;
@@ -40,7 +44,7 @@ bool OverflowWatch::read(const Mac& mac, const Arrivals& arrivals, int64_t first
   const int64_t hold = plan.hold(plan.levels);
   if (plan != schedule_.plan || mac != Mac{{schedule_.key0, schedule_.key1}}) skip();
   schedule_ = {.key0 = mac.words[0], .key1 = mac.words[1], .plan = plan};
-  if (hold > harmless_) return false;
+  if (hold > harmless_ && first < proved_at_ + kSettling) return false;
 
   int64_t start = plan.cell_start(first);
   uint64_t place = 0;
@@ -62,6 +66,7 @@ bool OverflowWatch::read(const Mac& mac, const Arrivals& arrivals, int64_t first
     for (; ended != open_.end() && ended->start + hold <= start; ++ended) {
       if (!bet(*ended, {last_, of_first, ended->lost | of_first})) continue;
       harmless_ = hold / 2;
+      proved_at_ = first;
       skip();
       return true;
     }

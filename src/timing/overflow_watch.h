@@ -23,6 +23,8 @@ class OverflowWatch {
   static constexpr int kFirstBits = 16;
   static constexpr int kBitsAfterProof = 28;  // A hop that has overflowed is likely to do so again.
 
+  static constexpr int64_t kSettling = 20'000'000;
+
   struct Loss {
     uint32_t place = 0;  // In its run.
     uint8_t hop = 0;     // Hops may share a number, and then a wealth.
@@ -30,7 +32,8 @@ class OverflowWatch {
 
   // Takes the next run, which came under `mac`. `first` is when its first packet came, and `before` when the
   // one ahead of that did. `lost` is in order. Returns whether spells of this run's length are now proved to
-  // lose packets. Those of over half that length then tell it nothing more.
+  // lose packets. Those of over half that length then tell it nothing for kSettling, since they are of the
+  // same cause.
   bool read(const Mac& mac, const Arrivals& arrivals, int64_t first, int64_t before,
             std::span<const Loss> lost);
 
@@ -62,6 +65,7 @@ class OverflowWatch {
   std::vector<OpenCell> open_;
   Hops last_ = 0;  // That lost the last packet.
   int64_t harmless_ = INT64_MAX;
+  int64_t proved_at_ = 0;
   std::map<int, Wealth> wealth_;  // By hop, from its first loss.
 };
 

@@ -145,9 +145,7 @@ void ChainList::set_wasted(uint32_t seconds, Nanos decided) {
 }
 
 void ChainList::note_harm(timing::Harm harm, uint32_t max_delay_us) {
-  if (mark_.harm.max_delay_us != max_delay_us) mark_.harm = {};
-  if (harm.max_delay_us == max_delay_us && (mark_.harm.hold_us == 0 || harm.hold_us < mark_.harm.hold_us))
-    mark_.harm = harm;
+  mark_.harm = harm_expiry_.next(mark_.harm, harm, max_delay_us, runtime_.now());
 }
 
 void ChainList::save_age(Nanos decided) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/runtime.h"
+#include "timing/harm_expiry.h"
 #include "verify/outbox.h"
 #include "verify/step.h"
 
@@ -65,7 +66,8 @@ class ChainList {
   // Takes the time from a mark that differs in nothing else, to be saved with the next verdict.
   void set_last_time(Nanos time) { mark_.last_time = time; }
 
-  // Keeps the shortest harmful hold under this `max_delay`, to be saved with the next verdict.
+  // Keeps the shortest harmful hold under this `max_delay` until it expires, to be saved with the next
+  // verdict.
   void note_harm(timing::Harm harm, uint32_t max_delay_us);
 
   const Outbox& outbox() const { return outbox_; }
@@ -81,6 +83,7 @@ class ChainList {
   Nanos claimed_at_ = runtime_.now();
   Nanos added_by_ = claimed_at_;
   Mark mark_;
+  timing::HarmExpiry harm_expiry_;
   Checkpoint checkpoint_;
   ClockNote clocks_;
   size_t saved_readings_ = 0;  // In the last note that was saved.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "tests/verify/verdicts/played_chain.h"
 
 // The ends of spells meet a policer that no tagger can see.
@@ -143,6 +145,15 @@ TEST_F(Overflows, N2323_TheFirstSpellsLosePacketsWhichAreTold) {
   EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop dpi>exit", lost)));
 }
 
+TEST_F(Overflows, Open_N2323_OneThatComesWhileNoVerifierRunsLosesFewToo) {
+  send_for(5 * kSecond);
+  chain.verifier->kill();
+  police(1);
+  send_for(5 * kSecond);
+  const uint64_t later = send_for(5 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(later, 0), "later");
+}
+
 class LearnedLimit : public Overflows {
  protected:
   void SetUp() override {
@@ -192,6 +203,23 @@ TEST_F(Overflows, N5403_ARestartedTaggerHoldsAgainOnceAVerifierRuns) {
   send_for(10 * kSecond);
   EXPECT_THAT(chain.findings(), testing::IsEmpty());
   EXPECT_GT(clean_packets(since), 8 * kSecond / kGap);
+}
+
+TEST_F(LearnedLimit, Q50_ExpiresOnceTheLinkIsHonestAgain) {
+  police(1000);
+  send_for(30 * kSecond);
+  const Nanos since = chain.tap(0).steady_wall();
+  send_for(10 * kSecond);
+  EXPECT_EQ(thwarted(), 0);
+  EXPECT_GT(clean_packets(since), 8 * kSecond / kGap);
+}
+
+TEST_F(LearnedLimit, Q50_ATryThatLosesPacketsIsSoonOverAndPutsTheNextOff) {
+  lossy_spells = 0;
+  EXPECT_GT(send_for(35 * kSecond), 0);
+  EXPECT_LE(lossy_spells, kSpellsOfProof);
+  EXPECT_EQ(send_for(70 * kSecond), 0);
+  EXPECT_EQ(thwarted(), 1);
 }
 
 TEST_F(LearnedLimit, AnotherMaxDelayGivesTheHoldsAnotherTry) {
