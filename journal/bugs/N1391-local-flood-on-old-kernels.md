@@ -97,3 +97,6 @@ and between a prod's last lap and the end of that run, or that thread's sleep. F
 
 **Review of the proof,** by a second model. Accepted. It found the exception for tasklets, and the wake at `need_resched`, in public copies of kernel/softirq.c. Another CPU can raise only the receiving softirq there, which waits for the same thread.
 The only cure left is to hold nothing on Debian 12, whose chains must read clean. The table was not repeated, and no real hardware has run the prod.
+
+**Reopened once more,** since holding nothing is safe, and traffic comes before coverage. The case that was left, a flood at a veth's `rx`, is mended by [N7700](N7700-moving-sender-reordered-on-old-kernels.md)'s rule: nothing is held there unless `ksoftirqd` is real-time.
+So `CgroupHarmTest` has only its `tx` cases, and `RxHarmTest.N7700_N1391_*` checks the refusal. Tap devices and `tx` points are still held. What the proof leaves is another's flood on that CPU, which passes no point, in the moments named above. No run has shown that.

@@ -32,3 +32,6 @@ Class: HARM
 The second and third need only a short stall, so they are the likeliest. A queue whose fence is lost is also taken to be through after 50 ms, with no warning. None of this is proven.
 
 **Next.** Give each path its own count, and run many taggers on CPUs that are stopped for 50 to 150 ms at random. There is no test, since the path is not known.
+
+**Since then.** Each path has its own count, in `chainwitness_tap_overtakings_total`. Three causes are mended that may have been this one: [V304](V304-short-stall-overtakes.md), [V301](V301-long-row-is-reordered.md), and the race for a connection's place in [Q8](Q8-busy-connection-stays-parked.md).
+A fence that cannot be sent now distrusts its chain. `tests/bugs/plane/random_shapes.py --stalls` stops CPUs at random. The fleet's run was not repeated.

@@ -1,6 +1,6 @@
 # N7700: On Linux 6.1, holds at a veth's `rx` can put a local sender that keeps changing its CPU out of order.
 
-Status: open
+Status: fixed
 Class: HARM
 
 **Found by.** A developer (a model), in `make test-kernel`'s suite at 316a6b6e, on a machine at a load of 120.
@@ -18,4 +18,9 @@ We did not look whether the tagger got them out of order, nor try spells of 3 ms
 
 **Workaround.** Make `ksoftirqd` real-time, as the manual advises before Linux 6.5.
 
-**Test.** That one. It is unchanged, so `make test-kernel` fails now and then.
+**Fix.** Before Linux 6.5, nothing is held at the `rx` of a veth, or of what may be above one, unless that CPU's `ksoftirqd` is real-time. `status` says so. The reordering happens before any hook, so no program could prevent it.
+A card and a tap device bring their frames to the hook in order. On stock 6.1.197 under QEMU, the same sender was in order in 15 runs of 15 at `tx` with a trial of this round's other fixes, and in one run each at `tx` and at a tap device with the final programs. So the prods stay.
+
+**Cost.** On a stock Debian 12, a chain that enters at a container's veth by `rx` needs a neighbour to be clean, a `tx` point, or that setting.
+
+**Test.** `RxHarmTest.N7700_*` and `GuestTest.N7700_*`, in `make test-kernel`. The first was not run without the rule. The suite's other tests at a veth's `rx`, with the one above, now make `ksoftirqd` real-time there; those at `tx` and at tap devices leave it as it is.

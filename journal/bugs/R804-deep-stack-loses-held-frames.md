@@ -1,0 +1,16 @@
+# R804: Under six stacked devices, held frames are lost and the link is accused.
+
+Status: fixed
+Class: HARM
+
+**Found by.** A reviewer (a model), on the real programs. The figures of how it showed are that model's, not our own runs.
+
+**How it showed.** 200 to 4,477 of 100,000 were lost, and read `drop at tagger>fw`.
+
+**Cause.** Linux allows eight nested sends, and a spell that is ended early runs its queue three deeper than the point.
+
+**Fix.** Nothing is held at a `tx` point with over four interfaces above it, and `status` says so.
+
+**Cost.** Such a chain needs a neighbour to be clean.
+
+**Test.** `SentShapeTest.R804_*`, which fails without it. The first script demanded that something be held. `tests/bugs/plane/deep_stack_loses_held_frames.py` demands that or the tagger's reason, and has no mark.

@@ -1,0 +1,14 @@
+# V403: A virtual machine's last datagram is lost in the hold as it exits.
+
+Status: limit
+Class: HARM
+
+**Found by.** A tester (a model), on the real programs. The figures of how it showed are that model's, not our own runs.
+
+**How it showed.** A guest sent its last datagram and closed its tap device. That datagram was lost, and a link was accused.
+
+**Cause.** It is [V303](V303-last-packets-die-in-the-hold.md).
+
+**Fix.** V303's. The accusation is gone, and the loss is its limit.
+
+**Test.** `HoldLossTest.V403_*`, which fails without the lapse.
