@@ -10,4 +10,5 @@ Class: CLEAN
 **Fix.** Those 2 s do not run while a question is out to a tap that the chain still waits for. One that is silent beside a sibling, or that the new path leaves out and has been given up, holds nothing back.
 
 **Test.** `*APausedTapInAnOutage.N8040_*`, and `tests/bugs/kernel/pause_ends_old_paths_replay.py`.
+Its first three forms passed without the fix: ten drops a second need too few fetches to stand still.
 The script passes too. CI runs only the simulated test.

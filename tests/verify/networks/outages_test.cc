@@ -119,7 +119,10 @@ class APausedTapInAnOutage : public InAnOutage, public testing::WithParamInterfa
 // It has given its old log's runs, but not yet their packets.
 TEST_P(APausedTapInAnOutage, N8040_CostsTheOldPathsBacklogOnlyTime) {
   rig.verifier().kill();
-  tamper_for(20, {Kind::kDrop, kIds});
+  for (int step = 0; step < 2000; ++step) {
+    rig.tamper({Kind::kDrop, kExit});
+    run(0.01);
+  }
   run(5);
   change_path();
   run(2);
@@ -133,7 +136,11 @@ TEST_P(APausedTapInAnOutage, N8040_CostsTheOldPathsBacklogOnlyTime) {
     }
     return 0;
   };
+  // No fetch can begin without the taggers' runs, so the IDS's log is read to its end first.
+  for (const int instance : {0, 1}) rig.tap(0, instance).pause();
   rig.verifier().start();
+  rig.world().run_for(400 * kMillisecond);
+  for (const int instance : {0, 1}) rig.tap(0, instance).resume();
   expect_all_told();
   EXPECT_GE(fetches, GetParam());
 }
