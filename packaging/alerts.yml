@@ -38,15 +38,18 @@ groups:
       - alert: ChainWitnessPacketsDropped
         expr: >
           (sum by (instance) (increase(chainwitness_finding_packets_total{kind="drop"}[3m])) > 10)
-          / sum by (instance) (increase(chainwitness_verdict_packets_total[3m])) > 0.001
+          / sum by (instance) (increase(chainwitness_verdict_packets_total[3m])
+                               or increase(chainwitness_counted_packets_total[3m])) > 0.001
         for: 15s
         labels: {severity: critical}
         annotations: {summary: "Over 0.1% of the packets that {{ $labels.instance }} judges were dropped."}
 
       - alert: ChainWitnessCoverageLow
         expr: >
-          sum by (instance) (rate(chainwitness_verdict_packets_total{verdict="unverifiable"}[3m]))
-          / (sum by (instance) (rate(chainwitness_verdict_packets_total[3m])) > 100) > 0.05
+          sum by (instance) (rate(chainwitness_verdict_packets_total{verdict="unverifiable"}[3m])
+                             or rate(chainwitness_counted_packets_total[3m]))
+          / (sum by (instance) (rate(chainwitness_verdict_packets_total[3m])
+                                or rate(chainwitness_counted_packets_total[3m])) > 100) > 0.05
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "Over 5% of the packets that {{ $labels.instance }} judges are unverifiable."}

@@ -88,6 +88,20 @@ tests:
             exp_annotations: {summary: "Over 0.1% of the packets that a judges were dropped."}
       - {<<: *still_firing, eval_time: 145s}
 
+  # V711: a chain that is only counted loses 1 packet in 10,000, and none of its packets is covered.
+  - interval: 5s
+    input_series:
+      - {series: 'chainwitness_verdict_packets_total{instance="a",verdict="clean"}', values: 0+100x60}
+      - {series: 'chainwitness_counted_packets_total{instance="a"}', values: 0+100000x60}
+      - {series: 'chainwitness_finding_packets_total{instance="a",kind="drop"}', values: 0+10x60}
+    alert_rule_test:
+      - {alertname: ChainWitnessPacketsDropped, eval_time: 4m}
+      - alertname: ChainWitnessCoverageLow
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "Over 5% of the packets that a judges are unverifiable."}
+
   # At first, and on "busy" throughout, 1 packet in 100,000 is lost.
   - interval: 5s
     input_series:

@@ -14,6 +14,10 @@ export function describeNote({by, time, seen_packets: seen, packets_since: since
   return `${holds ? 'Acknowledged' : 'Noted'} by the ${by}, ${moment(time)}${covered}. `;
 }
 
+/** @type {(others: IncidentNote[], acknowledged?: IncidentNote) => IncidentNote[]} */
+export const notesInOrder = (others, acknowledged) =>
+  [...others, ...(acknowledged ? [acknowledged] : [])].sort((a, b) => a.time.localeCompare(b.time));
+
 /** @type {(written: IncidentNote, holds: boolean) => HTMLElement} */
 const noteLine = (written, holds) => html('p', {}, html('strong', {}, describeNote(written, holds)), written.note);
 
@@ -32,6 +36,9 @@ export function acknowledgementForm(onSaved, stop) {
   /** @type {Incident} */
   let latest;
   let [saving, included] = [false, false];
+  /** Knows the note whose answer was lost.
+   * @type {((written: IncidentNote) => boolean) | undefined} */
+  let unsure;
   const about = () => `${session.visit} ${seen.id}`;
   text.addEventListener('input', () => (draft = {about: about(), text: text.value}));
 
@@ -64,13 +71,16 @@ export function acknowledgementForm(onSaved, stop) {
 
   async function save() {
     const [typed, noteOnly] = [text.value, onlyNotes()];
+    const before = new Set(notesInOrder(latest.other_notes ?? [], latest.acknowledged).map(({time}) => time));
+    unsure = undefined;
     try {
       const saved = await acknowledge(seen, typed, noteOnly, stop);
       if (text.value === typed) text.value = draft.text = '';
       included = false;
       onSaved(saved);
-      return saved.acknowledged || noteOnly ? '' : 'It has grown since you saw it, so it is not acknowledged. Look again.';
+      return saved.acknowledged || noteOnly ? '' : 'That is saved. But it has grown since you saw it, so it is not acknowledged. Look again.';
     } catch (error) {
+      if (!isRefusal(error)) unsure = (written) => !before.has(written.time) && written.note === typed;
       return isRefusal(error)
         ? `Cannot ${noteOnly ? 'add the note' : 'acknowledge it'}: ${causeOf(error)}.`
         : `It is not known whether that was saved: ${causeOf(error)}. If so, it will show above.`;
@@ -97,7 +107,13 @@ export function acknowledgementForm(onSaved, stop) {
         seen = incident;
         if (draft.about === about()) text.value = draft.text;
       }
-      show(notes, others.map((each) => noteLine(each, false)), acknowledged && noteLine(acknowledged, true));
+      const all = notesInOrder(others, acknowledged);
+      show(notes, all.map((each) => noteLine(each, each === acknowledged)));
+      if (unsure && all.some(unsure)) {
+        if (all.some((each) => unsure?.(each) && each.note === text.value)) text.value = draft.text = '';
+        [unsure, included] = [undefined, false];
+        show(trouble);
+      }
       drawForm();
     },
   };

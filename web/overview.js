@@ -111,7 +111,7 @@ function chainRow({chain, standing, time, since}, waited) {
     html(
       'span',
       {class: 'muted'},
-      behind ? 'behind' : typeof coverage === 'number' && `${percent(coverage)} checked in full just now`,
+      behind ? 'behind' : typeof coverage === 'number' && `${(chain.recent?.watched ?? 1) < 1 ? 'about ' : ''}${percent(coverage)} checked in full just now`,
     ),
   );
 }

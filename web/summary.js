@@ -89,7 +89,7 @@ function noHarm(carried, span, unverified) {
 /** @type {(chain: Chain) => string} */
 function lately({recent, last_time, freshness}) {
   if (!recent || freshness.behind || isBehind()) return '';
-  if (recent.coverage !== null) {
+  if (recent.packets > 0) {
     return `${checkedInFull(recent)} in the last one to two minutes. ${bothShares(recent)}`;
   }
   return last_time ? `Idle. Its last verdict is of ${moment(last_time)}.` : 'It has carried no packets.';

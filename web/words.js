@@ -300,6 +300,15 @@ export function aboutVerdict(verdict) {
 /** @type {(incident: Incident) => Advice} */
 export function aboutIncident(incident) {
   if (incident.findings?.length) return aboutFindings(incident.findings, incident.chain_drop_rate);
+  if (incident.suspect) {
+    const {title, meaning} = aboutReason(incident);
+    return {
+      tone: 'warn',
+      title,
+      meaning: `${meaning} Some packets were missing or extra then, beyond what that explains. This is not proof of tampering.`,
+      action: 'Save the evidence, and tell your provider.',
+    };
+  }
   if (incident.type === 'coverage_lost') return aboutReason(incident);
   if (incident.type === 'blackout') {
     return {
@@ -328,14 +337,23 @@ export function aboutIncident(incident) {
   return {tone: 'plain', title: incident.change ?? incident.summary, meaning: '', action: ''};
 }
 
-/** Coverage is the share of packets times the share of time, so it names both where time was missed.
+/** Where time was missed, coverage is an estimate. This gives what is known.
  * @type {(counts: Coverage) => string} */
-export const bothShares = ({packet_coverage: ofPackets, watched = 1}) =>
-  watched < 1 ? `Of those that were counted it is ${percent(ofPackets ?? 0)}, but only ${percent(watched)} of the time was watched.` : '';
+export function bothShares({packets, packet_coverage: ofPackets, watched, not_yet_known: pending}) {
+  if (watched === 1 || (watched === undefined && packets === 0)) return '';
+  const time = watched === undefined ? 'it is unknown how much of the time was watched' : `only ${percent(watched)} of the time was watched`;
+  const known = packets > 0 ? `Of those that were counted it is ${percent(ofPackets ?? 0)}, but ${time}.` : `There may have been some, since ${time}.`;
+  return pending ? `${known} ${percent(pending)} of the time has no verdicts yet, and does not count as watched.` : known;
+}
 
-/** @type {(counts: Coverage) => string} */
-export const checkedInFull = ({coverage, packets, watched = 1}) =>
-  `${percent(coverage ?? 0)} of ${watched < 1 ? 'the packets' : counted(packets, 'packet')} were checked in full`;
+/** For a time in which packets were counted.
+ * @type {(counts: Coverage) => string} */
+export function checkedInFull({coverage, packets, watched = 1}) {
+  if (coverage === null) return 'It is unknown what share of the packets was checked in full';
+  return watched < 1
+    ? `An estimated ${percent(coverage)} of the packets were checked in full`
+    : `${percent(coverage)} of ${counted(packets, 'packet')} were checked in full`;
+}
 
 const BRIEF_MS = 5000;
 

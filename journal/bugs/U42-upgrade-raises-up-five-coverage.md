@@ -1,14 +1,14 @@
-# U42: An upgrade raises up to five coverage_lost incidents a chain, and two restarts of 2 s within 30 s make a warning.
+# U42: Two restarts of 2 s within 30 s make a warning.
 
-Status: open
+Status: fixed
 Class: OTHER
 
-**Found by.** A model that listed what the documents and tests of 27175e74 admit. What follows is from its list, and is not our own run.
+**Found by** a model that listed what the project admitted, by reading. It was not run then.
 
-An upgrade raises up to five `coverage_lost` incidents a chain, and two restarts of 2 s within 30 s make a warning.
+**How it showed.** An upgrade also raised up to five `coverage_lost` incidents for a chain.
 
-**How to see it.** no test
+**Cause.** An incident was ranked by its span, and not by its unknown time.
 
-**Test.** None yet.
+**Fix.** It is ranked by the [time in which contents were unknown](../which-doubts-page.md). It takes edition 6. An upgrade reloads its taps, and no longer restarts them. Each true restart is still one `info` incident, as promise 4 demands.
 
-**By a study (a model),** each incident is true, and promise 4 demands it. The 10 s are the incident's span, as the manual now says.
+**Test.** `ManyTaps.U42_*`, which replaces `Incidents.Open_U42_*`.

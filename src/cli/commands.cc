@@ -3,6 +3,7 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "base/printable.h"
 #include "base/version.h"
 
 namespace cw::cli {
@@ -41,7 +42,7 @@ Status flush_output() {
 void on_run(CLI::App& command, std::function<Result<int>()> action) {
   command.callback([action = std::move(action)] {
     const Result<int> code = run_and_flush(action);
-    if (!code) fmt::print(stderr, "error: {}\n", code.error().message);
+    if (!code) fmt::print(stderr, "error: {}\n", printable_lines(code.error().message));
     throw CLI::RuntimeError(code ? *code : kErrorExit);
   });
 }

@@ -1,3 +1,4 @@
+#include "base/printable.h"
 #include "cli/operator_client.h"
 #include "cli/operator_commands.h"
 
@@ -23,8 +24,9 @@ Result<int> print_trail(OperatorClient& client, const Text& tenant, uint64_t aft
     for (const pb::AuditEntry& entry : page->entries()) {
       if (entry.number() > after + 1)
         fmt::print(stderr, "any entries just before {} are gone\n", entry.number());
-      client.print(entry, fmt::format("{} {} {}: {} {}\n", entry.number(), entry.time(), entry.by(),
-                                      entry.action(), entry.details()));
+      client.print(entry, printable(fmt::format("{} {} {}: {} {}", entry.number(), entry.time(), entry.by(),
+                                                entry.action(), entry.details())) +
+                              '\n');
       after = entry.number();
     }
     more = page->more();

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/printable.h"
 #include "base/text.h"
 #include "cli/commands.h"
 #include "gateway/operator/proto_json.h"
@@ -87,7 +88,7 @@ int exit_code_of(const pb::ChangeAnswer& answer) {
 }
 
 void OperatorClient::print(const google::protobuf::Message& answer, std::string_view text) const {
-  json_ ? fmt::print("{}\n", node::to_json(answer)) : fmt::print("{}", text);
+  fmt::print("{}", printable_lines(json_ ? node::to_json(answer) + '\n' : text));
   std::fflush(stdout);
 }
 

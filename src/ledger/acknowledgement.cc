@@ -1,6 +1,8 @@
 #include "ledger/acknowledgement.h"
 
 #include "ledger/incident_writer.h"
+#include "ledger/incidents.h"
+#include "ledger/released_acknowledgement.h"
 #include "ledger/severity.h"
 
 namespace cw::ledger {
@@ -10,7 +12,9 @@ using Acknowledgement = pb::Incident::Acknowledgement;
 
 constexpr int kIdsKept = 16;
 constexpr uint64_t kListedIds = 1000;
-constexpr uint64_t kGrowthThatLapses = 10;
+constexpr int kGrowthThatLapses = 10;
+constexpr Nanos kEarlyStart =
+    4 * kSecond;  // Lost coverage may begin so long before its cause, for the open blocks.
 
 bool names(const pb::Acknowledge& asked, const pb::Incident& incident) {
   return incident.position() != 0 && incident.first_sequence() == asked.first_sequence() &&
@@ -26,8 +30,8 @@ pb::Incident* find_in_head(const pb::Acknowledge& asked, pb::ChainHead& head) {
 }
 
 bool covers(const Acknowledgement& seen, const pb::Incident& incident) {
-  return static_cast<uint32_t>(severity_of(incident)) <= seen.severity() &&
-         (!seen.has_harm() || harm_of(incident) / kGrowthThatLapses < std::max<uint64_t>(seen.harm(), 1));
+  const bool has_grown = seen.has_harm() && harm_of(incident) > seen.harm();
+  return quiets(seen, incident) && !(has_grown && severity_of(incident) == Severity::kCritical);
 }
 
 // By this list a restore tells which copy of a group holds most.
@@ -42,36 +46,66 @@ void list_id(uint64_t id, Transaction& transaction) {
   if (number >= kListedIds) transaction.changes.erase(table / (number - kListedIds));
 }
 
-// `standing` is the side's acknowledgement, and `others` are both sides' other entries.
-bool has_room(const Acknowledgement& standing, const std::vector<Acknowledgement>& others, bool of_provider) {
+bool saw_as_much(const Acknowledgement& one, const Acknowledgement& other) {
+  return one.severity() >= other.severity() && one.harm() >= other.harm() && one.length() >= other.length();
+}
+
+// As after an answer that was lost.
+bool repeats(const Acknowledgement& given, const Acknowledgement& old) {
+  return old.by() == given.by() && (given.note().empty() || given.note() == old.note()) &&
+         (given.note_only() || (!old.note_only() && saw_as_much(old, given)));
+}
+
+// The one that saw most stands. Of two that saw the same, the later does if it has a note.
+bool takes_over(const Acknowledgement& given, const Acknowledgement& standing, const pb::Incident& incident) {
+  if (given.note_only()) return false;
+  if (!saw_as_much(given, standing)) return covers(given, incident) && !covers(standing, incident);
+  return !saw_as_much(standing, given) || !given.note().empty() || standing.by().empty();
+}
+
+// `others` are all the side's entries that stay.
+Status check_room(const Acknowledgement& given, const std::vector<Acknowledgement>& others) {
+  if (others.size() >= kMaxAcknowledgements)
+    return fail(Code::kConflict, "the incident has had {} acknowledgements and notes", kMaxAcknowledgements);
   size_t notes = 1;
-  size_t bytes = standing.note().size();
+  size_t bytes = given.note().size();
   for (const Acknowledgement& other : others) {
-    if (other.of_provider() != of_provider) continue;
-    ++notes;
+    notes += other.note().empty() ? 0 : 1;
     bytes += other.note().size();
   }
-  return notes <= kMaxNotes && bytes <= kMaxBytesOfNotes;
+  if (given.note().empty() || (notes <= kMaxNotes && bytes <= kMaxBytesOfNotes)) return {};
+  return fail(Code::kConflict,
+              "the incident has no room for another note, but can be acknowledged without one");
 }
 
-// How a command without `keeps_all` made room.
-bool push_out_own(const Acknowledgement& given, std::vector<Acknowledgement>& earlier) {
-  constexpr int kRoom = 4;
-  if (std::ranges::count(earlier, given.of_provider(), &Acknowledgement::of_provider) <= kRoom) return true;
-  const auto own = std::ranges::find(earlier, given.by(), &Acknowledgement::by);
-  if (own == earlier.end()) return false;
-  earlier.erase(own);
-  return true;
-}
-
-// Each covers only what its author saw, so another's that saw more stands. Nor does one that adds nothing
-// take it over.
-bool yields_to(const Acknowledgement& last, const pb::Acknowledge& asked) {
+// Returns whether it was news.
+Result<bool> add_entry(const pb::Acknowledge& asked, pb::Incident& incident) {
   const Acknowledgement& given = asked.acknowledgement();
-  const bool adds_nothing =
-      given.note().empty() && given.harm() == last.harm() && given.severity() == last.severity();
-  return given.harm() < last.harm() || given.severity() < last.severity() ||
-         (asked.keeps_all() && adds_nothing && !last.by().empty());
+  const bool of_provider = given.of_provider();
+  const auto stays = [&](const Acknowledgement& old) { return !is_replaced(old, asked); };
+  const Acknowledgement standing =
+      of_provider ? incident.provider_acknowledgement() : incident.acknowledgement();
+  const bool stands =
+      (of_provider ? incident.has_provider_acknowledgement() : incident.has_acknowledgement()) &&
+      stays(standing);
+
+  std::vector<Acknowledgement> earlier;
+  std::ranges::copy_if(incident.earlier_notes(), std::back_inserter(earlier), stays);
+  std::vector<Acknowledgement> own = earlier;
+  std::erase_if(own, [&](const Acknowledgement& old) { return old.of_provider() != of_provider; });
+  if (stands) own.push_back(standing);
+  const bool replaces_one = !stays(standing) || std::ssize(earlier) < incident.earlier_notes_size();
+  if (!replaces_one && std::ranges::any_of(own, std::bind_front(repeats, given))) return false;
+  if (const Status fits = check_room(given, own); !fits) return fits.error();
+
+  if (stands ? takes_over(given, standing, incident) : !given.note_only()) {
+    if (stands) earlier.push_back(standing);
+    *(of_provider ? incident.mutable_provider_acknowledgement() : incident.mutable_acknowledgement()) = given;
+  } else {
+    earlier.push_back(given);
+  }
+  incident.mutable_earlier_notes()->Assign(earlier.begin(), earlier.end());
+  return true;
 }
 
 }  // namespace
@@ -79,45 +113,10 @@ bool yields_to(const Acknowledgement& last, const pb::Acknowledge& asked) {
 Status add_acknowledgement(const pb::Acknowledge& asked, pb::Incident& incident) {
   auto& ids = *incident.mutable_acknowledgement_ids();
   if (std::ranges::count(ids, asked.id()) > 0) return {};
-  const Acknowledgement& given = asked.acknowledgement();
-  const Acknowledgement& last =
-      given.of_provider() ? incident.provider_acknowledgement() : incident.acknowledgement();
-  const auto is_replaced = [&](const Acknowledgement& old) {
-    return asked.has_replaces() && old.time() / kMicrosecond == asked.replaces() &&
-           old.of_provider() == given.of_provider();
-  };
-  // One with no note stays for its author's name, until that author acknowledges again.
-  const auto stays = [&](const Acknowledgement& old) {
-    const bool names_author =
-        asked.keeps_all() && !old.by().empty() && (old.by() != given.by() || given.note_only());
-    return (!old.note().empty() || names_author) && !is_replaced(old);
-  };
-
-  std::vector<Acknowledgement> earlier;
-  std::ranges::copy_if(incident.earlier_notes(), std::back_inserter(earlier), stays);
-  const bool only_confirms = !given.note_only() && stays(last) && covers(last, incident) &&
-                             given.by() == last.by() && (given.note().empty() || given.note() == last.note());
-  const bool yields = given.note_only() || (given.by() != last.by() && !is_replaced(last) &&
-                                            covers(last, incident) && yields_to(last, asked));
-  const auto repeats = [&](const Acknowledgement& old) {
-    return old.by() == given.by() && old.note() == given.note();
-  };
-  if (yields && std::ranges::any_of(earlier, repeats)) return {};
-  if (yields ? asked.keeps_all() || stays(given) : stays(last) && !only_confirms)
-    earlier.push_back(yields ? given : last);
-
-  Acknowledgement next = only_confirms || yields ? last : given;
-  if (given.by() == last.by() && !given.note_only()) {
-    next.set_severity(std::max(last.severity(), given.severity()));
-    next.set_harm(std::max(last.harm(), given.harm()));
-  }
-  if (!(asked.keeps_all() ? has_room(next, earlier, given.of_provider()) : push_out_own(given, earlier)))
-    return fail(Code::kConflict, "the incident has no room for another note; replace one");
-  if (!given.note_only()) {
-    *(given.of_provider() ? incident.mutable_provider_acknowledgement()
-                          : incident.mutable_acknowledgement()) = next;
-  }
-  incident.mutable_earlier_notes()->Assign(earlier.begin(), earlier.end());
+  const Result<bool> added =
+      asked.changes_none() ? add_entry(asked, incident) : add_released_entry(asked, incident);
+  if (!added) return added.error();
+  if (!*added) return {};
   if (ids.size() == kIdsKept) ids.erase(ids.begin());
   ids.Add(asked.id());
   return {};
@@ -148,6 +147,18 @@ Status acknowledge(const pb::Acknowledge& asked, const Withdrawals& withdrawals,
 
 uint64_t last_acknowledgement_id(const pb::Incident& incident) {
   return incident.acknowledgement_ids().empty() ? 0 : *incident.acknowledgement_ids().rbegin();
+}
+
+bool is_replaced(const Acknowledgement& old, const pb::Acknowledge& asked) {
+  return asked.has_replaces() && old.time() / kMicrosecond == asked.replaces() &&
+         old.of_provider() == asked.acknowledgement().of_provider();
+}
+
+bool quiets(const Acknowledgement& seen, const pb::Incident& incident) {
+  return static_cast<uint32_t>(severity_of(incident)) <= seen.severity() &&
+         (!seen.has_harm() || harm_of(incident) / kGrowthThatLapses < std::max<uint64_t>(seen.harm(), 1)) &&
+         (!seen.has_length() || (length_of(incident) - kEarlyStart) / kGrowthThatLapses <
+                                    std::max(seen.length() - kEarlyStart, kSecond));
 }
 
 uint64_t harm_of(const pb::Incident& incident) {

@@ -11,6 +11,7 @@
 // still spoil it. A block of which some packets passed counts as up to three: its dark ends, and the rest.
 // If no verdict follows, a tick that finds the chain current shows how far the list has got.
 
+#include "ledger/coverage.h"
 #include "ledger/incident_writer.h"
 
 namespace cw::ledger {
@@ -107,14 +108,15 @@ bool withholds_blackout(const pb::ChainHead& head) {
          (head.has_blackout() && waits(joined(head.blackout(), head.earlier_bursts())));
 }
 
-void IncidentWriter::watch_for_blackout(const Verdict& verdict, uint64_t sequence) {
+void IncidentWriter::watch_for_blackout(const Verdict& verdict, uint64_t sequence, bool is_late) {
   const Passage passage = passage_of(verdict);
-  if (verdict.flow == kStrayFlow && verdict.reason == Reason::kTapBlind) forget_bursts();
+  if (verdict.flow == kStrayFlow && verdict.reason == Reason::kTapBlind) forget_bursts(verdict);
   if (passage == Passage::kUnrelated) return;
   head_.set_dark_from(std::max(head_.dark_from(), head_.last_passed_time()));
   const bool clock_went_back =
+      !is_late &&
       is_gap(verdict.last_time, std::max(head_.dark_from(), head_.last_blocked_time()), 2 * kLongestBlock);
-  if (head_.has_blackout() && !clock_went_back && !is_near(head_.blackout(), verdict.last_time))
+  if (head_.has_blackout() && !clock_went_back && !is_late && !is_near(head_.blackout(), verdict.last_time))
     note_pause(verdict, passage == Passage::kBlocked);
   if (clock_went_back || passage != Passage::kBlocked) head_.clear_earlier_bursts();
   if (passage == Passage::kProven && verdict.service != 0 && verdict.dark_head.packets == 0)
@@ -161,9 +163,14 @@ void IncidentWriter::note_pause(const Verdict& next, bool blocked) {
 }
 
 // For a record of a time in which anything may have passed.
-void IncidentWriter::forget_bursts() {
+void IncidentWriter::forget_bursts(const Verdict& record) {
   if (!arrival_) return;
   head_.clear_earlier_bursts();
+  // A silent function's witness has seen that nothing came out, whichever tagger it passed.
+  if (newest_rules_ && is_stray_of_tagger(record) && head_.outages().taggers_size() > 1 &&
+      head_.blackout_sureness() == kSilent &&
+      !is_gap(head_.blackout().last_time(), record.last_time, 3 * kLongestBlock))
+    return;
   if (head_.has_blackout() && (head_.blackout().of_bursts() || !is_long_enough(head_.blackout())))
     end_blackout(head_.blackout().last_time());
 }
@@ -232,8 +239,21 @@ void IncidentWriter::note_passage(const Verdict& verdict, bool proven) {
   head_.mutable_last_passed_flow()->set_flow(verdict.flow);
 }
 
+// Another function is silent on packets that came after all of the open blackout's, so that is over. One that
+// is too short to tell may be of two dead functions in turn, and goes on.
+void IncidentWriter::hand_over_blackout(const Verdict& blocked) {
+  const pb::Incident& blackout = head_.blackout();
+  if (blocked.reason != Reason::kFunctionSilent || head_.blackout_sureness() != kSilent ||
+      blocked.where == blackout.where() || blocked.first_time < blackout.last_time() ||
+      (!is_long_enough(blackout) && (!blackout.only_probes() || is_probe(blocked, head_))))
+    return;
+  head_.set_dark_from(std::max(head_.dark_from(), blackout.last_time()));
+  end_blackout(blackout.last_time());
+}
+
 // A block that reaches outside a blackout is counted whole.
 void IncidentWriter::note_blocked(const Verdict& verdict, uint64_t sequence, bool shows_service) {
+  if (newest_rules_ && head_.has_blackout()) hand_over_blackout(verdict);
   const bool is_known_service = shows_service && !is_probe(verdict, head_);
   if (head_.has_ended_blackout() && verdict.first_time < head_.blackout_ended_by()) {
     pb::Incident& ended = *head_.mutable_ended_blackout();

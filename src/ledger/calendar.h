@@ -40,6 +40,9 @@ class Calendar {
   Nanos date_of_present(Nanos clock) const;
   Nanos date_of(Nanos clock) const;  // The first that it had.
 
+  // How much of `clock` had dates in [dates.first, dates.last).
+  Nanos time_dated(Span clock, Span dates) const;
+
   // From the first time that was dated in [since, until] to the last. A clock that has stepped since may have
   // been put right, so each time also has the date that it would have had. Dates that were skipped, as in an
   // outage, lie where that happened. Nothing if they are from before the calendar began.

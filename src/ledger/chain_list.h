@@ -54,6 +54,7 @@ struct Step {
   std::string_view mark;
   std::optional<Arrival> arrival;
   bool dates_checkpoint = false;  // It came with one. Only with an arrival whose rules are 2 or later.
+  const google::protobuf::RepeatedPtrField<pb::LedgerCommand::Count>* counts = nullptr;
 };
 
 // One chain's numbered list of verdicts: closed windows of pages, then the open window's pages, then the
@@ -75,6 +76,9 @@ class ChainList {
 
   void append(const Step& step, Transaction& transaction);
 
+  // From rules 3, at the first claim or append.
+  void begin_timing(Nanos clock);
+
   bool has_unsaved_appends() const { return head_.appends() != saved_appends_; }
 
   // Earlier releases wrote a step row for each append that the stored head lacked. This takes them in, in any
@@ -95,7 +99,9 @@ class ChainList {
 
  private:
   Nanos fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& changes, Transaction* transaction);
+  void take_counts(const Step& step);
   void count_time_of(const Verdict& verdict, Nanos clock, Transaction& transaction);
+  void count_outage(Verdict record, Nanos clock, Transaction& transaction);
   void seal_tail(raft::Batch& changes);
   void put_zones(raft::Batch& changes);
 

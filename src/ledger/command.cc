@@ -9,10 +9,11 @@ namespace {
 
 using Write = pb::LedgerCommand::Write;
 
-enum CommandKind : uint8_t { kClaim, kAppend, kAppendWithCheckpoint, kKinds = 4 };
+enum CommandKind : uint8_t { kClaim, kAppend, kAppendWithCheckpoint, kAppendWithCounts, kKinds };
 
 CommandKind kind_of(const Write& write) {
   if (write.has_claim()) return kClaim;
+  if (!write.append().counts().empty()) return kAppendWithCounts;
   return write.append().checkpoint().empty() ? kAppend : kAppendWithCheckpoint;
 }
 
@@ -21,16 +22,32 @@ void write_append(Writer& out, const pb::LedgerCommand::Append& append) {
   out.varint(append.first_sequence());
   out.text(append.page());
   out.text(append.mark());
-  if (!append.checkpoint().empty()) out.text(append.checkpoint());
+  if (!append.checkpoint().empty() || !append.counts().empty()) out.text(append.checkpoint());
+  if (!append.counts().empty()) out.varint(append.counts_size());
+  for (const pb::LedgerCommand::Count& count : append.counts()) {
+    out.fixed(count.tagger(), 1);
+    out.zigzag(count.first_time());
+    out.zigzag(count.last_time());
+    out.varint(count.packets());
+  }
 }
 
-void read_append(Reader& in, bool with_checkpoint, pb::LedgerCommand::Append& append) {
+void read_append(Reader& in, uint64_t kind, pb::LedgerCommand::Append& append) {
   append.set_relative(true);
   append.set_epoch(in.varint());
   append.set_first_sequence(in.varint());
   append.set_page(std::string(in.text()));
   append.set_mark(std::string(in.text()));
-  if (with_checkpoint) append.set_checkpoint(std::string(in.text()));
+  if (kind != kAppend) append.set_checkpoint(std::string(in.text()));
+  const size_t counts = kind == kAppendWithCounts ? in.count() : 0;
+  if (counts > kMaxCounts) in.fail();
+  for (size_t left = counts; left > 0 && in.ok(); --left) {
+    pb::LedgerCommand::Count& count = *append.add_counts();
+    count.set_tagger(in.fixed(1));
+    count.set_first_time(in.zigzag());
+    count.set_last_time(in.zigzag());
+    count.set_packets(in.varint());
+  }
 }
 
 // Each write that is not packed is a field, and so are the tenant and the date of each claim.
@@ -81,13 +98,12 @@ Result<pb::LedgerCommand> parse_command(std::string_view bytes, int most_writes)
     Write& write = *command.add_writes();
     write.set_serial(serial += in.zigzag());
     const uint64_t head = in.varint();
-    if (head % kKinds > kAppendWithCheckpoint) in.fail();
     if (head % kKinds == kClaim) {
       write.mutable_claim()->set_chain(head / kKinds);
       write.mutable_claim()->set_assignment(in.varint());
     } else {
       write.mutable_append()->set_chain(head / kKinds);
-      read_append(in, head % kKinds == kAppendWithCheckpoint, *write.mutable_append());
+      read_append(in, head % kKinds, *write.mutable_append());
     }
   }
   if (!parsed || !in.ok()) return fail(Code::kInvalid, "malformed {}", command.GetTypeName());

@@ -7,6 +7,7 @@
 namespace cw::ledger {
 
 inline constexpr int kMaxWrites = 256;  // In a command.
+inline constexpr int kMaxCounts = 256;  // In an append.
 
 inline ChainId chain_of(const pb::LedgerCommand::Write& write) {
   return write.has_claim() ? write.claim().chain() : write.append().chain();

@@ -1,12 +1,30 @@
 #include "ledger/coverage.h"
 
+#include "ledger/released_coverage.h"
+
 namespace cw::ledger {
 namespace {
 
-constexpr Nanos kMinute = 60 * kSecond;
+// A block may have been open for this long when its chain was last complete.
+constexpr Nanos kOpenAtMost = 5 * kSecond;
 
-// A longer pause is idle time. A chain that pauses longer all the time is too quiet to carry its proofs.
-constexpr Nanos kLongestPause = kSecond;
+// An estimate never says that nothing was missed.
+constexpr double kMostEstimated = 0.9999;
+
+// A server's verdicts may hold any numbers at all.
+int64_t wrapping_sum(int64_t one, int64_t other) {
+  return static_cast<int64_t>(static_cast<uint64_t>(one) + static_cast<uint64_t>(other));
+}
+
+}  // namespace
+
+bool is_stray_of_tagger(const Verdict& verdict) {
+  return verdict.flow == kStrayFlow && (verdict.where == "tagger" || verdict.where.starts_with("tagger["));
+}
+
+bool tells_of_blind_tagger(const Verdict& verdict) {
+  return verdict.reason == Reason::kTapBlind && is_stray_of_tagger(verdict);
+}
 
 // The clock may have stepped either way.
 void turn_minute(Nanos time, pb::ChainHead& head) {
@@ -15,74 +33,6 @@ void turn_minute(Nanos time, pb::ChainHead& head) {
   *head.mutable_minute_before() = minutes == 1 ? head.this_minute() : pb::Coverage();
   head.clear_this_minute();
   head.set_minute_began(time);
-}
-
-// A block may have been open for this long when its chain was last complete.
-constexpr Nanos kOpenAtMost = 5 * kSecond;
-
-// Negative if they lie apart.
-Nanos overlap_of(const pb::DateSpan& span, Nanos first, Nanos last) {
-  return std::min(last, span.last()) - std::max(first, span.first());
-}
-
-Nanos part_within(const pb::DateSpan& span, Nanos first, Nanos last) {
-  return std::max<Nanos>(overlap_of(span, first, last), 0);
-}
-
-// Several records may tell of one time. Returns how much of [first, last] is news.
-Nanos extend(pb::DateSpan& known, Nanos first, Nanos last) {
-  const Nanos overlap = overlap_of(known, first, last);
-  known.set_first(overlap < 0 ? first : std::min(first, known.first()));
-  known.set_last(overlap < 0 ? last : std::max(last, known.last()));
-  return last - first - std::max<Nanos>(overlap, 0);
-}
-
-// Another tagger's blocks of [first, last] may have come before its record. Their time was not watched.
-void take_back_watched(Nanos first, Nanos last, pb::ChainHead& head) {
-  last = std::min(last, head.watched_to());
-  if (last <= first) return;
-  const auto ms =
-      static_cast<uint64_t>((last - first - part_within(head.unwatched(), first, last)) / kMillisecond);
-  for (pb::Coverage* each :
-       {head.mutable_total(), head.mutable_hour()->mutable_coverage(), head.mutable_this_minute()})
-    each->set_watched_ms(each->watched_ms() - std::min(ms, each->watched_ms()));
-}
-
-// In proportion to its time.
-uint64_t packets_within(const pb::DateSpan& span, uint64_t packets, Nanos first, Nanos last) {
-  const Nanos overlap = overlap_of(span, first, last);
-  if (overlap < 0) return 0;
-  if (overlap == last - first) return packets;
-  const double part = share(static_cast<uint64_t>(overlap), static_cast<uint64_t>(last - first));
-  return static_cast<uint64_t>(part * static_cast<double>(std::min<uint64_t>(packets, INT64_MAX)));
-}
-
-// The two minutes take only what lies in them of an outage that ended at `end`.
-void add_to_minutes(uint64_t unwatched_ms, Nanos end, pb::ChainHead& head) {
-  turn_minute(end, head);
-  Nanos minute = head.minute_began() / kMinute * kMinute;
-  for (pb::Coverage* each : {head.mutable_this_minute(), head.mutable_minute_before()}) {
-    const uint64_t part =
-        std::min<uint64_t>(unwatched_ms, std::clamp<Nanos>(end - minute, 0, kMinute) / kMillisecond);
-    each->set_unwatched_ms(each->unwatched_ms() + part);
-    unwatched_ms -= part;
-    minute -= kMinute;
-  }
-}
-
-// The blocks of different flows overlap. Returns how much of this one's time is news, and not unwatched.
-Nanos watch_until(Nanos first, Nanos last, pb::ChainHead& head) {
-  if (last < head.watched_to() - kMinute) head.set_watched_to(first);  // The clock has gone back.
-  const Nanos news = std::clamp<Nanos>(last - head.watched_to(), 0, last - first + kLongestPause);
-  head.set_watched_to(std::max(head.watched_to(), last));
-  return news - part_within(head.unwatched(), last - news, last);
-}
-
-}  // namespace
-
-bool tells_of_blind_tagger(const Verdict& verdict) {
-  return verdict.flow == kStrayFlow && verdict.reason == Reason::kTapBlind &&
-         (verdict.where == "tagger" || verdict.where.starts_with("tagger["));
 }
 
 void redate_outage(Verdict& record, Nanos behind_for, Nanos at_most) {
@@ -96,44 +46,6 @@ void redate_outage(Verdict& record, Nanos behind_for, Nanos at_most) {
   } else if (record.dates_unknown && last - first < behind_for) {
     record.first_time = std::max<Nanos>(last - behind_for, 1);
   }
-}
-
-Nanos count_time(const Verdict& verdict, pb::ChainHead& head) {
-  const Nanos last = std::max<Nanos>(bounded(verdict.last_time), 0);
-  const Nanos first = verdict.first_time > 0 ? std::min(verdict.first_time, last) : last;
-  const auto milliseconds = [&](Nanos span) { return last / kMillisecond - (last - span) / kMillisecond; };
-  pb::Coverage part;
-  Nanos unwatched = 0;
-  if (verdict.open_ended || tells_of_blind_tagger(verdict)) {
-    if (!verdict.dates_unknown) take_back_watched(first, last, head);
-    unwatched = milliseconds(extend(*head.mutable_unwatched(), first, last));
-    part.set_unwatched_ms(unwatched);
-    add_to_minutes(part.unwatched_ms(), last, head);
-  }
-  if (!verdict.open_ended)
-    part.set_unwatched_packets(packets_within(head.unwatched(), verdict.packets, first, last));
-  part.set_watched_packets(verdict.packets - part.unwatched_packets());
-  if (verdict.packets > 0 && verdict.flow != kStrayFlow && !verdict.open_ended)
-    part.set_watched_ms(milliseconds(watch_until(first, last, head)));
-  add_coverage(part, *head.mutable_total());
-  add_coverage(part, *head.mutable_hour()->mutable_coverage());
-  part.clear_unwatched_ms();
-  add_coverage(part, *head.mutable_this_minute());
-  return unwatched * kMillisecond;
-}
-
-double overall_share(const pb::Coverage& coverage) {
-  const double watched = watched_share(coverage);
-  if (watched == 1) return covered_share(coverage);
-  if (watched == 0) {
-    // There is no rate to go by, so only an earlier release's packets count as covered.
-    const uint64_t timed = coverage.watched_packets() + coverage.unwatched_packets();
-    return covered_share(coverage) * (1 - share(timed, packets_of(coverage)));
-  }
-  const double missed = static_cast<double>(coverage.watched_packets()) * (1 - watched) / watched -
-                        static_cast<double>(coverage.unwatched_packets());
-  const auto counted = static_cast<double>(packets_of(coverage));
-  return covered_share(coverage) * counted / (counted + std::max(missed, 0.0));
 }
 
 void count_coverage(const Verdict& verdict, pb::Coverage& coverage) {
@@ -152,8 +64,8 @@ void count_coverage(const Verdict& verdict, pb::Coverage& coverage) {
   }
 }
 
-void count_coverage(const Verdict& verdict, pb::ChainHead& head) {
-  if (!verdict.open_ended) {
+void count_coverage(const Verdict& verdict, bool sets_time, pb::ChainHead& head) {
+  if (sets_time) {
     turn_minute(verdict.last_time, head);
     head.set_last_time(verdict.last_time);
   }
@@ -171,6 +83,64 @@ void add_coverage(const pb::Coverage& part, pb::Coverage& sum) {
   sum.set_watched_packets(sum.watched_packets() + part.watched_packets());
   sum.set_unwatched_ms(sum.unwatched_ms() + part.unwatched_ms());
   sum.set_unwatched_packets(sum.unwatched_packets() + part.unwatched_packets());
+  sum.set_only_counted(wrapping_sum(sum.only_counted(), part.only_counted()));
+  sum.set_missed(wrapping_sum(sum.missed(), part.missed()));
+  sum.set_timed_packets(sum.timed_packets() + part.timed_packets());
+  sum.set_outage_ms(sum.outage_ms() + part.outage_ms());
+  sum.set_spanned_ms(sum.spanned_ms() + part.spanned_ms());
+  sum.set_elapsed_ms(sum.elapsed_ms() + part.elapsed_ms());
+  sum.set_unknown_ms(sum.unknown_ms() + part.unknown_ms());
+}
+
+pb::Coverage take_portion(Nanos part, Nanos whole, pb::Coverage& rest) {
+  pb::Coverage taken;
+  taken.set_unwatched_ms(portion(rest.unwatched_ms(), part, whole));
+  taken.set_outage_ms(portion(rest.outage_ms(), part, whole));
+  taken.set_spanned_ms(portion(rest.spanned_ms(), part, whole));
+  taken.set_missed(portion(rest.missed(), part, whole));
+  rest.set_unwatched_ms(rest.unwatched_ms() - taken.unwatched_ms());
+  rest.set_outage_ms(rest.outage_ms() - taken.outage_ms());
+  rest.set_spanned_ms(rest.spanned_ms() - taken.spanned_ms());
+  rest.set_missed(rest.missed() - taken.missed());
+  return taken;
+}
+
+void add_to_minutes(pb::Coverage outage, Nanos first, Nanos last, pb::ChainHead& head) {
+  const Nanos minute = head.minute_began() / kMinute * kMinute;
+  const auto take_before = [&](Nanos date) {
+    const Nanos cut = std::clamp(date, first, last);
+    const pb::Coverage taken = cut > first ? take_portion(cut - first, last - first, outage) : pb::Coverage();
+    first = cut;
+    return taken;
+  };
+  take_before(bounded(minute) - kMinute);
+  add_coverage(take_before(minute), *head.mutable_minute_before());
+  add_coverage(outage, *head.mutable_this_minute());
+}
+
+Shares shares_of(const pb::Coverage& coverage) {
+  Shares shares;
+  const uint64_t covered = coverage.clean() + coverage.tampered();
+  const uint64_t counted = counted_packets(coverage);
+  if (counted > 0) shares.of_counted = share(covered, counted);
+  if (coverage.watched_packets() + coverage.unwatched_packets() + coverage.timed_packets() <
+      packets_of(coverage))
+    return shares;
+
+  // The ledger's clock may have lost time.
+  const uint64_t elapsed = std::max(
+      coverage.elapsed_ms(), std::max(coverage.spanned_ms(), coverage.outage_ms()) + coverage.unknown_ms());
+  const uint64_t all_ms = elapsed + coverage.watched_ms() + coverage.unwatched_ms();
+  const uint64_t unwatched_ms = coverage.outage_ms() + coverage.unknown_ms() + coverage.unwatched_ms();
+  if (all_ms > 0 || counted > 0) shares.watched = 1 - share(unwatched_ms, all_ms);
+  shares.not_yet_known = share(coverage.unknown_ms(), all_ms);
+
+  const std::optional<double> released = released_missed(coverage);
+  if (!released || counted == 0) return shares;
+  const double missed = *released + static_cast<double>(std::max<int64_t>(coverage.missed(), 0));
+  shares.overall = std::min(static_cast<double>(covered) / (static_cast<double>(counted) + missed),
+                            unwatched_ms > 0 ? kMostEstimated : 1);
+  return shares;
 }
 
 pb::Coverage recent_coverage(const pb::ChainHead& head, Nanos time) {

@@ -4,9 +4,15 @@
 
 namespace cw::ledger {
 
-// Counts a verdict's packets in the head's totals.
-void count_coverage(const Verdict& verdict, pb::ChainHead& head);
+inline constexpr Nanos kMinute = 60 * kSecond;
+
+// Counts a verdict's packets in the head's totals. With `sets_time` the chain has got to its date.
+void count_coverage(const Verdict& verdict, bool sets_time, pb::ChainHead& head);
 void count_coverage(const Verdict& verdict, pb::Coverage& coverage);
+
+void turn_minute(Nanos time, pb::ChainHead& head);
+
+bool is_stray_of_tagger(const Verdict& verdict);
 
 // Nobody counted the packets of its time. While only another tap is blind, the tagger's blocks do.
 bool tells_of_blind_tagger(const Verdict& verdict);
@@ -15,18 +21,33 @@ bool tells_of_blind_tagger(const Verdict& verdict);
 // Its chain has been behind for `behind_for`, and was both complete and growing `at_most` ago.
 void redate_outage(Verdict& record, Nanos behind_for, Nanos at_most);
 
-// Counts a verdict's time in the head's totals and its open hour, and returns how much it adds to the
-// unwatched time. Time is unwatched where a record says that any tagger may have missed packets, and
-// otherwise watched while blocks have some. Idle time is neither, so it cannot dilute an outage.
-Nanos count_time(const Verdict& verdict, pb::ChainHead& head);
-
 void add_coverage(const pb::Coverage& part, pb::Coverage& sum);
 
-// The chain's traffic of the one to two minutes before `time`, by the tagger's clock.
+// `rest` is what an outage of length `whole` adds. Takes the time and the estimate of a part of it off that.
+pb::Coverage take_portion(Nanos part, Nanos whole, pb::Coverage& rest);
+
+// The head's two minutes take what lies in them of an outage between those dates.
+void add_to_minutes(pb::Coverage outage, Nanos first, Nanos last, pb::ChainHead& head);
+
+// The chain's traffic of the one to two minutes before `time`, by the chain's clock.
 pb::Coverage recent_coverage(const pb::ChainHead& head, Nanos time);
 
+// Those that verdicts have.
 inline uint64_t packets_of(const pb::Coverage& coverage) {
   return coverage.clean() + coverage.tampered() + coverage.unverifiable();
+}
+
+inline uint64_t only_counted(const pb::Coverage& coverage) {
+  return std::max<int64_t>(coverage.only_counted(), 0);
+}
+inline uint64_t counted_packets(const pb::Coverage& coverage) {
+  return packets_of(coverage) + only_counted(coverage);
+}
+
+// In whole numbers, so that replicas agree. `part` is at most `whole`, which is not 0.
+template <typename Number>
+Number portion(Number amount, __int128_t part, __int128_t whole) {
+  return static_cast<Number>(amount * part / whole);
 }
 
 // From 0 to 1.
@@ -34,21 +55,20 @@ inline double share(uint64_t part, uint64_t whole) {
   return part == 0 ? 0 : static_cast<double>(part) / static_cast<double>(std::max(part, whole));
 }
 
-// Of the packets that were counted, those that are clean or tampered.
-inline double covered_share(const pb::Coverage& coverage) {
-  return share(coverage.clean() + coverage.tampered(), packets_of(coverage));
-}
+// Every figure of coverage that a reader gets. One that is unknown is absent, as are all but the first for
+// packets that a release before 0.7.0 saved.
+struct Shares {
+  std::optional<double> of_counted;  // The counted packets that are clean or tampered.
+  std::optional<double> overall;  // The same share of all packets, with an estimate of those never counted.
+  std::optional<double> watched;  // The time in which all taggers are known to have watched.
+  double not_yet_known = 0;       // The time for which the chain is behind.
+};
 
-inline double watched_share(const pb::Coverage& coverage) {
-  return 1 - share(coverage.unwatched_ms(), coverage.unwatched_ms() + coverage.watched_ms());
-}
-
-// The covered share of all packets, taking unwatched time to be as busy as watched time. It is the product of
-// the two shares, but that a packet which was counted in unwatched time is not also taken as missed.
-double overall_share(const pb::Coverage& coverage);
+// For coverage that a read has completed: read_coverage.h.
+Shares shares_of(const pb::Coverage& coverage);
 
 inline double drop_rate(const pb::Coverage& coverage) {
-  return share(coverage.dropped(), packets_of(coverage));
+  return share(coverage.dropped(), counted_packets(coverage));
 }
 
 }  // namespace cw::ledger

@@ -4,6 +4,7 @@
 
 #include "ledger/coverage.h"
 #include "ledger/incidents.h"
+#include "ledger/unknown_time.h"
 
 namespace cw::ledger {
 namespace {
@@ -37,6 +38,13 @@ bool is_of_unwatched_point(const Verdict& verdict, const pb::Incident& incident)
       verdict.first_time > incident.first_time() && verdict.first_time <= incident.last_time();
   return verdict.flow == kStrayFlow && verdict.reason == Reason::kTapBlind &&
          (verdict.where != "exit" || follows_on);
+}
+
+// "tagger[a]>fw[b]" is of "tagger>fw".
+std::string stages_of(std::string where) {
+  for (size_t open = 0; (open = where.find('[', open)) != std::string::npos;)
+    where.erase(open, std::min(where.find(']', open), where.size()) - open + 1);
+  return where;
 }
 
 using Entries = google::protobuf::RepeatedPtrField<pb::Incident::Finding>;
@@ -100,17 +108,19 @@ IncidentWriter::IncidentWriter(ChainId chain, pb::ChainHead& head, pb::LedgerMet
       arrival_(arrival),
       first_rules_(page_version == 1),
       third_rules_(page_version >= 3),
+      newest_rules_(arrival && arrival->rules >= 3),
       any_withheld_(std::ranges::any_of(head.open_incidents(), &pb::Incident::withheld)) {}
 
-void IncidentWriter::add(const Verdict& verdict, uint64_t sequence) {
+void IncidentWriter::add(const Verdict& verdict, uint64_t sequence, bool is_late) {
   if (!head_.has_latest()) begin_keeping_times(verdict);
-  if (verdict.packets > 0) note_packets(verdict);
+  if (verdict.packets > 0 && !is_late) note_packets(verdict);
   parts_ = 0;
   if (verdict.outcome == Outcome::kTampered) add_tampered(verdict, sequence);
   if (verdict.outcome == Outcome::kUnverifiable) add_unverifiable(verdict, sequence);
-  if (verdict.packets == 0 && verdict.outcome == Outcome::kUnverifiable && !verdict.intact) forget_bursts();
+  if (verdict.packets == 0 && verdict.outcome == Outcome::kUnverifiable && !verdict.intact)
+    forget_bursts(verdict);
   if (verdict.packets == 0 || first_rules_) return;
-  third_rules_ ? watch_for_blackout(verdict, sequence) : watch_in_list_order(verdict, sequence);
+  third_rules_ ? watch_for_blackout(verdict, sequence, is_late) : watch_in_list_order(verdict, sequence);
 }
 
 void IncidentWriter::add_stall(uint64_t sequence, Nanos date) {
@@ -156,6 +166,35 @@ void IncidentWriter::add_by_cause(const Verdict& verdict, uint64_t sequence) {
   }
 }
 
+std::optional<std::string> IncidentWriter::folded_place(
+    const std::string& where, bool of_coverage, Nanos time,
+    const std::function<bool(const std::string&)>& is_open) {
+  if (!newest_rules_ || head_.open_incidents_size() < kMaxOpenPlaces) return std::nullopt;
+  int taken = 0;
+  for (int i = head_.open_incidents_size() - 1; i >= 0; --i) {
+    if (!is_near(head_.open_incidents(i), time)) {
+      close(i);
+    } else if ((head_.open_incidents(i).type() == pb::Incident::COVERAGE_LOST) == of_coverage) {
+      ++taken;
+    }
+  }
+  if (taken < kMaxOpenPlaces) return std::nullopt;
+  std::string place = stages_of(where);
+  if (!is_open(place) && taken >= 2 * kMaxOpenPlaces) is_open(place = kElsewhere);
+  return place;
+}
+
+pb::Incident& IncidentWriter::incident_of_doubt(const Verdict& verdict, uint64_t sequence) {
+  if (pb::Incident* own = find_open(pb::Incident::COVERAGE_LOST, verdict, {})) return *own;
+  Verdict folded = verdict;
+  const auto is_open = [&](const std::string& where) {
+    folded.where = where;
+    return find_open(pb::Incident::COVERAGE_LOST, folded, {}) != nullptr;
+  };
+  folded.where = folded_place(verdict.where, true, verdict.last_time, is_open).value_or(verdict.where);
+  return incident_for(folded, sequence, {});
+}
+
 // A cause is one kind of deed at one place, whatever the flows. So a bypass cannot hide in a long run of
 // losses, nor losses at one hop in those at another. Ordinary loss does not prolong an incident of heavy
 // loss.
@@ -164,19 +203,26 @@ pb::Incident& IncidentWriter::incident_of_cause(const Finding& finding, const Ve
   const bool ordinary =
       finding.kind == Kind::kDrop && drop_rate(recent_coverage(head_, head_.last_time())) < kHeavyDropRate;
   auto& open = *head_.mutable_open_incidents();
-  for (pb::Incident& incident : open) {
-    if (incident.has_kind() && static_cast<Kind>(incident.kind()) == finding.kind &&
-        incident.where() == finding.where && incident.congestion() == finding.congestion &&
-        incident.switched() == finding.switched && is_near(incident, verdict.last_time) &&
-        !(ordinary && chain_drop_rate(incident) >= kHeavyDropRate))
-      return incident;
-  }
-  if (open.size() >= 2 * kMaxOpenFlowIncidents) close(0);
+  pb::Incident* found = nullptr;
+  const auto is_open = [&](const std::string& where) {
+    const auto match = std::ranges::find_if(open, [&](const pb::Incident& incident) {
+      return incident.has_kind() && static_cast<Kind>(incident.kind()) == finding.kind &&
+             incident.where() == where && incident.congestion() == finding.congestion &&
+             incident.switched() == finding.switched && is_near(incident, verdict.last_time) &&
+             !(ordinary && chain_drop_rate(incident) >= kHeavyDropRate);
+    });
+    if (match != open.end()) found = &*match;
+    return found != nullptr;
+  };
+  if (is_open(finding.where)) return *found;
+  const auto folded = folded_place(finding.where, false, verdict.last_time, is_open);
+  if (found != nullptr) return *found;
+  if (!newest_rules_ && open.size() >= kMaxOpenPlaces) close(0);
 
   pb::Incident& incident = *open.Add();
   begin(incident, pb::Incident::FLOW_TAMPERED, verdict, sequence);
   incident.set_kind(static_cast<uint32_t>(finding.kind));
-  incident.set_where(finding.where);
+  incident.set_where(folded.value_or(finding.where));
   incident.set_congestion(finding.congestion);
   incident.set_switched(finding.switched);
   return incident;
@@ -204,6 +250,7 @@ void IncidentWriter::add_tampered(const Verdict& verdict, uint64_t sequence) {
   arrival_&& third_rules_ && !verdict.findings.empty() ? add_by_cause(verdict, sequence)
                                                        : add_by_flow(verdict, sequence);
   for (const Finding& finding : verdict.findings) {
+    if (newest_rules_ && is_labelled(finding)) continue;
     const auto kind = static_cast<int>(finding.kind);
     while (meta_.found_at_size() <= kind) meta_.add_found_at(-1);
     meta_.set_found_at(kind, meta_.clock());
@@ -211,7 +258,8 @@ void IncidentWriter::add_tampered(const Verdict& verdict, uint64_t sequence) {
 }
 
 void IncidentWriter::add_unverifiable(const Verdict& verdict, uint64_t sequence) {
-  pb::Incident& incident = incident_for(verdict, sequence, {});
+  pb::Incident& incident = incident_of_doubt(verdict, sequence);
+  const Nanos was_unknown_for = unknown_time_of(incident);
   const bool idle = head_.last_packet_time() == 0 || is_gap(head_.last_packet_time(), verdict.last_time);
   incident.set_withheld((incident.blocks() == 0 || incident.withheld()) && idle && is_empty_gap(verdict) &&
                         !first_rules_);
@@ -226,6 +274,12 @@ void IncidentWriter::add_unverifiable(const Verdict& verdict, uint64_t sequence)
   grow(incident, verdict, sequence);
   if (!verdict.intact) incident.set_contents_unknown(true);
   if (verdict.open_ended) incident.set_open_ended(true);
+  if (!newest_rules_ || verdict.intact) return;
+  incident.set_unknown_for(std::max(was_unknown_for, add_unknown_time(verdict, incident.where(), head_)));
+  if (verdict.suspect) {
+    incident.set_suspect(true);
+    incident.set_withheld(false);
+  }
 }
 
 // The log of either end shows that a chain was idle. With both lost, nothing does.
@@ -252,12 +306,12 @@ pb::Incident& IncidentWriter::incident_for(const Verdict& verdict, uint64_t sequ
   if (pb::Incident* open = find_open(type, verdict, kind)) return *open;
 
   // The pool and the strays always have room, so that a flood of flows cannot blur them.
-  if (type == pb::Incident::FLOW_TAMPERED && verdict.flow >= kFirstOwnFlow &&
+  if (type == pb::Incident::FLOW_TAMPERED && (verdict.flow >= kFirstOwnFlow || newest_rules_) &&
       head_.open_incidents_size() >= kMaxOpenFlowIncidents) {
     type = pb::Incident::MANY_FLOWS_TAMPERED;
     if (pb::Incident* open = find_open(type, verdict, kind)) return *open;
   }
-  if (head_.open_incidents_size() >= 2 * kMaxOpenFlowIncidents) close(0);
+  if (!newest_rules_ && head_.open_incidents_size() >= kMaxOpenPlaces) close(0);
 
   pb::Incident& incident = *head_.add_open_incidents();
   begin(incident, type, verdict, sequence);

@@ -9,6 +9,10 @@ namespace cw::ledger {
 inline constexpr int kMaxOpenFlowIncidents = 32;  // For each chain.
 inline constexpr int kMaxIncidentFindings = 8;    // That name a connection.
 
+// A chain has so many open incidents of findings at places of their own, and as many of lost coverage. As
+// many more are each for a stage, whatever the instance. All further places share those of kElsewhere.
+inline constexpr int kMaxOpenPlaces = 64;
+
 // Once an incident's findings take this much, those at further places are summed under one name.
 inline constexpr size_t kMaxIncidentBytes = 8 << 10;
 inline constexpr std::string_view kElsewhere = "other places";
@@ -50,7 +54,8 @@ class IncidentWriter {
   IncidentWriter(ChainId chain, pb::ChainHead& head, pb::LedgerMeta& meta, raft::Batch& changes,
                  uint8_t page_version, std::optional<Arrival> arrival);
 
-  void add(const Verdict& verdict, uint64_t sequence);
+  // One that `is_late` comes long after other taggers' verdicts of its time, and shows no step of the clock.
+  void add(const Verdict& verdict, uint64_t sequence, bool is_late = false);
   void finish();
 
   // The chain has been behind for the arrival's age, at that date, and its list ends at `sequence`.
@@ -71,9 +76,10 @@ class IncidentWriter {
   void release_lost_ends(const Verdict& verdict, pb::Incident& incident);
 
   // In blackouts.cc.
-  void watch_for_blackout(const Verdict& verdict, uint64_t sequence);
+  void watch_for_blackout(const Verdict& verdict, uint64_t sequence, bool is_late);
   void note_pause(const Verdict& next, bool blocked);
-  void forget_bursts();
+  void forget_bursts(const Verdict& record);
+  void hand_over_blackout(const Verdict& blocked);
   void join_bursts(Nanos listed);
   void note_parts(const Verdict& verdict, uint64_t sequence);
   void note_passage(const Verdict& verdict, bool proven);
@@ -82,6 +88,10 @@ class IncidentWriter {
   void close_ended_blackout();
   void watch_in_list_order(const Verdict& verdict, uint64_t sequence);
 
+  // The place that a new cause's incident gets, if that is not its own. `is_open` is asked of each.
+  std::optional<std::string> folded_place(const std::string& where, bool of_coverage, Nanos time,
+                                          const std::function<bool(const std::string&)>& is_open);
+  pb::Incident& incident_of_doubt(const Verdict& verdict, uint64_t sequence);
   pb::Incident& incident_of_cause(const Finding& finding, const Verdict& verdict, uint64_t sequence);
   pb::Incident& incident_for(const Verdict& verdict, uint64_t sequence, std::optional<Kind> kind);
   pb::Incident* find_open(pb::Incident::Type type, const Verdict& verdict, std::optional<Kind> kind);
@@ -98,6 +108,8 @@ class IncidentWriter {
   const std::optional<Arrival> arrival_;
   const bool first_rules_;
   const bool third_rules_;
+  const bool
+      newest_rules_;  // The stamp's are 3. Under earlier ones, the limit on open incidents closes the oldest.
   bool any_withheld_;
   uint32_t parts_ = 0;  // Incidents that have begun with the present verdict.
 };

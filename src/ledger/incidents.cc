@@ -25,6 +25,17 @@ IncidentType type_of(const pb::Incident& incident) {
 
 double chain_drop_rate(const pb::Incident& incident) { return drop_rate(incident.chain_recent()); }
 
+Nanos length_of(const pb::Incident& incident) {
+  // Halved, since a verdict's times may be any numbers at all.
+  return 2 * bounded(incident.last_time() / 2 - incident.first_time() / 2);
+}
+
+Nanos unknown_time_of(const pb::Incident& incident) {
+  return incident.has_unknown_for()    ? incident.unknown_for()
+         : incident.contents_unknown() ? length_of(incident)
+                                       : 0;
+}
+
 bool matches(const pb::IncidentFilter& filter, IncidentType type) { return among(filter.types(), type); }
 
 bool matches(const pb::IncidentFilter& filter, const pb::Incident& incident) {

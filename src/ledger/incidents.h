@@ -28,6 +28,11 @@ IncidentType type_of(const pb::Incident& incident);
 // The greatest share of the chain's recent packets that had been dropped, at any of the incident's blocks.
 double chain_drop_rate(const pb::Incident& incident);
 
+Nanos length_of(const pb::Incident& incident);
+
+// For how long its cause had lately left contents unknown, at the worst. Before rules 3 that is its length.
+Nanos unknown_time_of(const pb::Incident& incident);
+
 // These check all but the period.
 bool matches(const pb::IncidentFilter& filter, const pb::Incident& incident);
 bool matches(const pb::IncidentFilter& filter, IncidentType type);

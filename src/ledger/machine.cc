@@ -78,8 +78,9 @@ Status take_append(ChainList& chain, uint64_t serial, Age age, const pb::LedgerC
   if (!apply_patch(chain.head().mark(), append.mark()) || (!checkpoint && !append.checkpoint().empty()))
     return malformed_batch(chain.id());
   const bool dates_checkpoint = checkpoint && transaction.rules >= 2;
-  chain.append({serial, append.page(), append.mark(), transaction.arrival(age), dates_checkpoint},
-               transaction);
+  chain.append(
+      {serial, append.page(), append.mark(), transaction.arrival(age), dates_checkpoint, &append.counts()},
+      transaction);
   if (checkpoint) transaction.put_checkpoint(chain.id(), std::move(*checkpoint));
   return {};
 }
@@ -236,7 +237,7 @@ pb::LedgerCommand::Stamp Machine::stamp(const pb::LedgerCommand& command, Nanos 
   pb::LedgerCommand::Stamp stamp;
   // A new leader may have applied the later edition's commands before its agent has heard of that.
   stamp.set_edition(edition_to_state(std::max(meta_.edition(), editions_.cluster)));
-  stamp.set_rules(kRules);
+  stamp.set_rules(rules_of(stamp.edition()));
   stamp.set_clock_ms(clock_at(now) / kMillisecond);
   const pb::SteadyClock steady = leadership_.steady.value_or(pb::SteadyClock());
   if (is_new(steady)) *stamp.mutable_steady() = steady;
@@ -358,6 +359,7 @@ Status Machine::claim(const pb::LedgerCommand& command, const Write& write, Tran
     if (Status own = bind_to_tenant(chain, command); !own) return own;
     const Nanos added_at = command.added_at().contains(id) ? bounded(command.added_at().at(id)) : 0;
     if (follows_restore(head, assignment)) record_loss(chain, assignment, added_at, transaction);
+    if (transaction.rules >= 3 && !calendar_.empty()) chain.begin_timing(meta_.clock());
     take_next_epoch(head, owner, write.serial(), assignment);
     chain.save(transaction.changes);
   }

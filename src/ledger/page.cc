@@ -15,6 +15,12 @@ constexpr uint8_t kHasConnection = 0x20;
 constexpr uint8_t kHasFindings = 0x40;
 constexpr uint8_t kHasRareParts = 0x80;
 
+// The same byte of a preface.
+constexpr uint8_t kIsPreface = kOutcomeMask;
+constexpr uint8_t kHasTagger = 0x04;
+constexpr uint8_t kHasSkew = 0x08;
+constexpr uint8_t kSuspect = 0x10;
+
 // The byte that says which rare parts follow.
 constexpr uint8_t kHasRange = 0x01;
 constexpr uint8_t kHasDropper = 0x02;
@@ -106,6 +112,16 @@ void write_rare_parts(Writer& out, const Verdict& verdict, PageContext& context)
   }
 }
 
+void write_preface(Writer& out, const Verdict& verdict, PageContext& context) {
+  const uint8_t parts = (verdict.tagger != context.tagger ? kHasTagger : 0) |
+                        (verdict.skew_ms != context.skew_ms ? kHasSkew : 0) |
+                        (verdict.suspect ? kSuspect : 0);
+  if (parts == 0) return;
+  out.fixed(kIsPreface | parts, 1);
+  if ((parts & kHasTagger) != 0) out.fixed(context.tagger = verdict.tagger, 1);
+  if ((parts & kHasSkew) != 0) out.zigzag(context.skew_ms = verdict.skew_ms);
+}
+
 uint8_t flags_of(const Verdict& verdict, const PageContext& context) {
   auto flags = static_cast<uint8_t>(verdict.outcome);
   if (verdict.log != context.log || verdict.settings_version != context.settings_version) flags |= kHasSource;
@@ -159,7 +175,12 @@ std::string pack(const PageContext& context) {
   out.fixed(context.log, sizeof(LogId));
   for (const uint64_t number : {context.flow, context.block, context.first_time_us}) out.varint(number);
   out.varint(context.settings_version);
-  if (!context.dropped_by.empty()) out.text(context.dropped_by);
+  const bool had_preface = context.tagger != 0 || context.skew_ms != 0;
+  if (!context.dropped_by.empty() || had_preface) out.text(context.dropped_by);
+  if (had_preface) {
+    out.fixed(context.tagger, 1);
+    out.zigzag(context.skew_ms);
+  }
   return bytes;
 }
 
@@ -170,12 +191,21 @@ PageContext unpack_context(std::string_view bytes) {
           in.varint(),
           in.varint(),
           static_cast<uint32_t>(in.varint()),
-          std::string(in.done() ? "" : in.text().substr(0, kMaxPlaceBytes))};
+          std::string(in.done() ? "" : in.text().substr(0, kMaxPlaceBytes)),
+          static_cast<uint8_t>(in.done() ? 0 : in.fixed(1)),
+          in.done() ? 0 : in.zigzag()};
+}
+
+void drop_preface(Verdict& verdict) {
+  verdict.tagger = 0;
+  verdict.skew_ms = 0;
+  verdict.suspect = false;
 }
 
 void PageWriter::add(const Verdict& verdict) {
   Writer out(bytes_);
   if (count_++ == 0) out.fixed(kPageVersion, 1);
+  write_preface(out, verdict, context_);
   const uint8_t flags = flags_of(verdict, context_);
   const uint64_t first_time_us = to_microseconds(verdict.first_time);
   std::array<char, 1 + sizeof(LogId) + 6 * kVarintRoom> head;
@@ -258,6 +288,19 @@ void PageReader::read_findings(std::vector<Finding>& findings, bool with_explana
   }
 }
 
+// Returns the verdict's flags.
+uint64_t PageReader::read_preface(Verdict& verdict) {
+  const uint64_t first = in_.fixed(1);
+  const uint64_t parts = (first & kOutcomeMask) == kIsPreface ? first : 0;
+  if ((parts & ~(kIsPreface | kHasTagger | kHasSkew | kSuspect)) != 0 || parts == kIsPreface) in_.fail();
+  if ((parts & kHasTagger) != 0) context_.tagger = in_.fixed(1);
+  if ((parts & kHasSkew) != 0) context_.skew_ms = in_.zigzag();
+  verdict.tagger = context_.tagger;
+  verdict.skew_ms = context_.skew_ms;
+  verdict.suspect = (parts & kSuspect) != 0;
+  return parts == 0 ? first : in_.fixed(1);
+}
+
 // Returns the byte of the rarer parts.
 uint8_t PageReader::read_rare_parts(Verdict& verdict) {
   const uint64_t parts = in_.fixed(1);
@@ -284,7 +327,7 @@ uint8_t PageReader::read_rare_parts(Verdict& verdict) {
 
 bool PageReader::next(Verdict& verdict) {
   if (in_.done()) return false;
-  const uint64_t flags = in_.fixed(1);
+  const uint64_t flags = read_preface(verdict);
   if ((flags & kOutcomeMask) > static_cast<uint8_t>(Outcome::kUnverifiable)) {
     in_.fail();
     return false;

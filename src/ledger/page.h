@@ -44,6 +44,11 @@
 // - 7 | the second byte follows these parts | `dates_unknown`
 //
 // `dropped_by` is written only when it changes, and holds for every later verdict that has policy drops.
+//
+// From edition 6 a verdict may begin with a preface: a byte whose bits 0-1 are both set, as no outcome's are.
+// With bit 2 a byte follows for `tagger`, and with bit 3 a zigzag varint for `skew_ms`. Each holds until it
+// changes. Bit 4 is `suspect`.
+//
 // Version 1 has no rare parts and no alternatives.
 namespace cw::ledger {
 
@@ -64,7 +69,12 @@ struct PageContext {
   uint64_t first_time_us = 0;
   uint32_t settings_version = 0;
   std::string dropped_by;  // Of the last verdict that had policy drops.
+  uint8_t tagger = 0;
+  int64_t skew_ms = 0;
 };
+
+// Takes out what only a preface can hold, for a cluster of edition 5.
+void drop_preface(Verdict& verdict);
 
 std::string pack(const PageContext& context);
 PageContext unpack_context(std::string_view bytes);  // Of no verdict, if they are empty.
@@ -100,6 +110,7 @@ class PageReader {
 
  private:
   std::string_view read_place();
+  uint64_t read_preface(Verdict& verdict);
   uint8_t read_rare_parts(Verdict& verdict);
   void read_reason(uint8_t byte, Verdict& verdict);
   void read_others(std::vector<Alternative>& others);

@@ -9,8 +9,10 @@ constexpr size_t kMaxRowsScanned = 8192;
 constexpr size_t kMaxWindows = 256;
 constexpr size_t kMaxFindingRows = 1024;
 
-// A connection has one flow at a time, but the last verdicts of one may follow the first of the next.
+// A connection has one flow at a time in each tagger's log, but the last verdicts of one may follow the first
+// of the next.
 constexpr size_t kOverlappingFlows = 4;
+constexpr size_t kMaxEarlierFlows = 64 * kOverlappingFlows;  // A chain may have so many taggers.
 constexpr size_t kMaxFlows = 32;
 
 }  // namespace
@@ -100,9 +102,10 @@ void ReadPlan::find_flows_of(const Connection& connection) {
     return false;
   });
   found = 0;
+  std::map<LogId, size_t> of_log;
   rows_.scan(prefix, prefix / from_, true, [&](std::string_view, std::string_view value) {
-    flows_.insert(read_flow_id(value));
-    return ++found < kOverlappingFlows;
+    if (const FlowId id = read_flow_id(value); ++of_log[id.log] <= kOverlappingFlows) flows_.insert(id);
+    return ++found < kMaxEarlierFlows;
   });
 }
 

@@ -12,11 +12,6 @@ constexpr auto kNames = std::to_array<std::string_view>({"minor", "info", "warni
 // A tap's restart, or a change of settings, leaves less than this unchecked.
 constexpr Nanos kLongestRoutineGap = 10 * kSecond;
 
-bool is_long(const pb::Incident& incident) {
-  // Halved, since a verdict's times may be any numbers at all.
-  return incident.last_time() / 2 - incident.first_time() / 2 > kLongestRoutineGap / 2;
-}
-
 }  // namespace
 
 Severity severity_of(const pb::Incident& incident) {
@@ -24,9 +19,10 @@ Severity severity_of(const pb::Incident& incident) {
     case IncidentType::kDrop:
       return chain_drop_rate(incident) >= kHeavyDropRate ? Severity::kWarning : Severity::kInfo;
     case IncidentType::kCoverageLost:
-      return incident.contents_unknown() && is_long(incident) ? Severity::kWarning : Severity::kInfo;
+      return incident.suspect() || unknown_time_of(incident) > kLongestRoutineGap ? Severity::kWarning
+                                                                                  : Severity::kInfo;
     case IncidentType::kAllBlocked:
-      return is_long(incident) ? Severity::kWarning : Severity::kInfo;
+      return length_of(incident) > kLongestRoutineGap ? Severity::kWarning : Severity::kInfo;
     case IncidentType::kStalled:
       return Severity::kWarning;
     case IncidentType::kSettingsChanged:

@@ -84,7 +84,8 @@ void Sink::append(VerdictBatch batch, std::function<void(Status)> done) {
   }
   Chain& own = chain->second;
   const size_t count = batch.verdicts.size();
-  const auto job = std::make_shared<Encoding>(std::move(batch), std::move(own.saved), std::move(own.named));
+  const auto job = std::make_shared<Encoding>(std::move(batch), std::move(own.saved), std::move(own.named),
+                                              runtime_.editions().cluster);
   job->write.set_serial(own.serial = ++serial_);
   own.answer = [this, &own, job, count, done = std::move(done)](const auto& result) {
     own.saved = std::move(result ? job->after : job->before);
@@ -113,6 +114,17 @@ void Sink::Encoding::run() {
   after = {before.context, std::move(batch.mark), std::move(batch.checkpoint)};
   std::vector<Verdict> verdicts = std::move(batch.verdicts);
   named.drop_repeats(verdicts);
+  if (edition < 6) {
+    std::ranges::for_each(verdicts, drop_preface);
+    batch.counts.clear();
+  }
+  for (const EnteredCount& entered : batch.counts) {
+    pb::LedgerCommand::Count& count = *append.add_counts();
+    count.set_tagger(entered.tagger);
+    count.set_first_time(entered.first_time);
+    count.set_last_time(entered.last_time);
+    count.set_packets(entered.packets);
+  }
   weight = bytes_at_most(verdicts);
   append.set_page(encode_page(verdicts, after.context));
   append.set_mark(make_patch(before.mark, after.mark));

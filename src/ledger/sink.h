@@ -69,6 +69,7 @@ class Sink final : public VerdictSink {
     VerdictBatch batch;
     Saved before;
     NamedFlows named;
+    Edition edition = 0;  // The cluster's.
     Saved after;
     pb::LedgerCommand::Write write;
     size_t weight = 0;

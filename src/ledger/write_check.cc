@@ -38,6 +38,8 @@ Status WriteCheck::check(const pb::LedgerCommand::Write& write) {
     return fail(Code::kLimit, "a mark may have {} bytes, and a checkpoint {}", kMaxMarkBytes,
                 kMaxCheckpointBytes);
   }
+  if (append.counts_size() > kMaxCounts)
+    return fail(Code::kLimit, "an append may have {} counts", kMaxCounts);
   return check_page(append.page(), append.relative());
 }
 

@@ -20,6 +20,10 @@ std::string standing_of(const Json& incident) {
   return incident.value("type", "") + incident.value("severity", "") + incident.value(kLapsed, "");
 }
 
+bool is_quiet(const Json& incident) {
+  return incident.contains("acknowledged") || incident.contains(kQuieted);
+}
+
 bool is_critical(const Json& incident) {
   return incident.value("severity", "") == severity_name(ledger::Severity::kCritical);
 }
@@ -78,16 +82,16 @@ bool Subscription::is_due(const Json& incident) const {
   const auto severity = ledger::parse_severity(incident.value("severity", ""));
   if (static_cast<uint32_t>(*severity) < destination_.severity()) return false;
   const auto told = told_.find(id_of(incident));
-  if (!incident.contains("acknowledged"))
-    return told == told_.end() || told->second.as != standing_of(incident);
+  if (!is_quiet(incident)) return told == told_.end() || told->second.as != standing_of(incident);
   if (told != told_.end()) return !told->second.as.starts_with(standing_of(incident));
   // The tagger's clock and the acknowledging gateway's must agree that it was among those told.
   const auto is_old = [&](const std::string& text, Nanos by) {
     const auto time = parse_time(text);
     return time && *time < all_told_at_ - by;
   };
-  return !is_old(incident.value("first_time", ""), kTimeToSave) ||
-         !is_old(incident["acknowledged"].value("time", ""), 0);
+  const std::string seen_at =
+      incident.contains(kQuieted) ? incident.value(kQuieted, "") : incident["acknowledged"].value("time", "");
+  return !is_old(incident.value("first_time", ""), kTimeToSave) || !is_old(seen_at, 0);
 }
 
 void Subscription::send(News news) {
@@ -98,7 +102,7 @@ void Subscription::send(News news) {
   unsaved_ |= !news.incidents.empty() && failures_ == 0;
   for (const Json& incident : news.incidents) {
     const auto told = told_.find(id_of(incident));
-    if (told != told_.end() && incident.contains("acknowledged")) told->second.at = world_.runtime.now();
+    if (told != told_.end() && is_quiet(incident)) told->second.at = world_.runtime.now();
   }
   std::erase_if(news.incidents, [&](const Json& incident) { return !is_due(incident); });
   if (news.incidents.empty()) return take(news, {});
@@ -116,7 +120,9 @@ void Subscription::send(News news) {
               std::vector(news.incidents.begin(), news.incidents.begin() + count),
               delivery_.get_token(),
               destination_.progress().first_address()};
-  for (Json& incident : batch.incidents) incident.erase(kLapsed);
+  for (Json& incident : batch.incidents) {
+    for (const char* member : {kLapsed, kQuieted}) incident.erase(member);
+  }
   world_.deliver(std::move(batch), [this, alive = weak_from_this(), news, count,
                                     began = world_.runtime.now()](Receipt receipt) {
     if (alive.expired()) return;

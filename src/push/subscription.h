@@ -11,6 +11,9 @@ namespace cw::push {
 // A member of an incident in News that is not sent on: the time of an acknowledgement that it has outgrown.
 inline constexpr const char* kLapsed = "lapsed";
 
+// Likewise, of one that no longer covers it all, but still spares the receiver a repeat.
+inline constexpr const char* kQuieted = "quieted";
+
 // A tenant's incidents after a cursor, as the API gives them. With no name, everyone's, as the operator has
 // them.
 struct News {

@@ -115,7 +115,8 @@ bool ChainList::add(Step step, ChainVerifier& verifier, const Progress& progress
 }
 
 void ChainList::add_count(std::optional<Verdict> verdict, std::vector<Counted> counted,
-                          std::span<const Counted> continuing, ToldDrops told_drops, Nanos decided) {
+                          std::span<const Counted> continuing, ToldDrops told_drops, Nanos decided,
+                          std::vector<EnteredCount> entered) {
   assert(mark_.log != 0 && !skipping_);
   std::vector<Verdict> verdicts;
   if (verdict) {
@@ -127,7 +128,7 @@ void ChainList::add_count(std::optional<Verdict> verdict, std::vector<Counted> c
   for (const Counted& each : continuing) checkpoint_.place.move_on(each.source, each.log, each.run);
   checkpoint_.told_drops = std::move(told_drops);
   checkpoint_.clocks = clocks_;
-  outbox_.add({std::move(verdicts), mark_, checkpoint_, decided});
+  outbox_.add({std::move(verdicts), mark_, checkpoint_, decided, 0, std::move(entered)});
 }
 
 bool ChainList::checkpoint_due(const Progress& progress) const {

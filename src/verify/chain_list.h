@@ -26,7 +26,8 @@ class ChainList {
 
   // Saves a CoarseVerifier's report. It names the verdict, which is a stray. The mark must have a log.
   void add_count(std::optional<Verdict> verdict, std::vector<Counted> counted,
-                 std::span<const Counted> continuing, ToldDrops told_drops, Nanos decided);
+                 std::span<const Counted> continuing, ToldDrops told_drops, Nanos decided,
+                 std::vector<EnteredCount> entered);
 
   bool checkpoint_due(const Progress& progress) const;  // With the next verdicts.
 

@@ -1,6 +1,7 @@
 #include "verify/coarse_reader.h"
 
 #include "tap/log.h"
+#include "verify/chain_clock.h"
 
 namespace cw::verify {
 namespace {
@@ -27,6 +28,9 @@ CoarseReader::CoarseReader(Runtime& runtime, const recover::Span& span, ChainFee
                 options_.sure_bytes),
       most_waiting_(
           std::clamp<size_t>(options_.bytes / 2 / feeds.size() / kBytesAName, 1, kMostNamesWaiting)) {
+  for (const recover::SourceTap& source : recover::sources_of(span.chain())) {
+    if (source.id.point == 0) taggers_.push_back(source.id.instance);
+  }
   if (options_.path_ends < kForever) verifier_.end_path(options_.path_ends);
   feeds_.subscribe(*this, span, list.checkpoint(), list.mark(), false, began_, [this](size_t point) {
     return tap::Tallying{verifier_.marks_of(point), static_cast<uint32_t>(most_waiting_),
@@ -42,6 +46,10 @@ void CoarseReader::on_start(size_t point, const tap::LogStart& start, Nanos offs
 void CoarseReader::on_tallies(size_t point, std::vector<tap::Tally> tallies, Nanos offset) {
   for (tap::Tally& tally : tallies) {
     const Nanos error = feeds_.error_at(point, tally.stretches.front().first + offset, runtime_.now());
+    for (const tap::Tally::Stretch& each : tally.stretches) {
+      if (point < taggers_.size() && each.packets > 0)
+        add_count({taggers_[point], each.first + offset, each.last + offset, each.packets}, entered_);
+    }
     verifier_.add(point, std::move(tally), offset, error);
   }
   if (!clock_jumped_) count();
@@ -99,10 +107,26 @@ void CoarseReader::count() {
   }
 }
 
+Nanos CoarseReader::clock_of_chain() const {
+  const Nanos own = runtime_.wall() - runtime_.now();
+  std::vector<Nanos> known;
+  for (size_t point = 0; point < taggers_.size(); ++point) {
+    if (const std::optional<Nanos> offset = feeds_.link(point).wall_offset()) known.push_back(*offset);
+  }
+  return known.empty() ? own : chains_clock(known, own);
+}
+
 void CoarseReader::save() {
   std::optional<CoarseVerifier::Report> report = verifier_.take_report();
   if (!report) return;
   saved_at_ = runtime_.now();
+  const Nanos clock = clock_of_chain();
+  VerdictCounts counts;
+  for (EnteredCount& each : entered_) {
+    each.first_time += clock;
+    each.last_time += clock;
+    counts.counted_packets += each.packets;
+  }
   std::optional<Verdict> verdict;
   if (const Stray& stray = report->stray; stray.notes.has_findings()) {
     const Nanos offset = feeds_.link(0).wall_offset().value_or(runtime_.wall() - saved_at_);
@@ -112,12 +136,14 @@ void CoarseReader::save() {
                .packets = stray.notes.extras,
                .first_time = tap::floor_to(stray.first + offset - error, kMicrosecond),
                .last_time = tap::ceil_to(last + offset + error, kMicrosecond),
+               .skew_ms = skew_ms(offset, clock),
                .settings_version = settings_version_};
     stray.notes.tell_findings(*verdict);
-    options_.on_verdict(*verdict);
+    counts.add(*verdict);
   }
+  options_.on_report(counts);
   list_.add_count(std::move(verdict), std::move(report->counted), report->continuing,
-                  std::move(report->told_drops), options_.decided);
+                  std::move(report->told_drops), options_.decided, std::exchange(entered_, {}));
 }
 
 }  // namespace cw::verify

@@ -16,7 +16,7 @@ class CoarseReader final : private TapLink::Reader {
     Nanos decided = kLongAgo;  // Readers may have been told that the chain is complete up to this.
     size_t bytes = SIZE_MAX;   // That it may take.
     size_t sure_bytes = 0;     // And this for its hops if that is less, and again for their filters.
-    std::function<void(const Verdict&)> on_verdict;
+    std::function<void(const VerdictCounts&)> on_report;
     Nanos path_ends = kForever;  // If the feeds expect their end: no packet takes the next path before this.
   };
 
@@ -48,6 +48,7 @@ class CoarseReader final : private TapLink::Reader {
   bool is_written_off(size_t point) const;
   Nanos countable_through(size_t point) const;
   void count();
+  Nanos clock_of_chain() const;
   void save();
 
   Runtime& runtime_;
@@ -56,7 +57,9 @@ class CoarseReader final : private TapLink::Reader {
   Options options_;
   uint32_t settings_version_;
   CoarseVerifier verifier_;
-  size_t most_waiting_;  // Names of one log.
+  size_t most_waiting_;                // Names of one log.
+  std::vector<uint8_t> taggers_;       // Their instance numbers. They are the first points.
+  std::vector<EnteredCount> entered_;  // Since the last report. Its times are on the timeline.
   Nanos began_ = runtime_.now();
   Nanos saved_at_ = kLongAgo;
   Nanos lease_end_ = kLongAgo;

@@ -44,6 +44,9 @@ Mark mark_of(const Mark& chain, uint8_t instance, const pb::Chain& settings);
 // or else any packets at that time, and failing that to `lead`.
 std::vector<decide::Output> share_out(decide::Output output, const Entries& entries, const Entry& lead);
 
+// Gives the judges of several taggers their chain's clock. `own` is the verifier's.
+void agree_on_clock(const Entries& entries, Nanos own);
+
 // Stands for all the blocks of a log that is read no more. `until` is on the wall clock.
 Verdict closing_record(const Mark& mark, uint32_t settings_version, Nanos until, Reason reason);
 

@@ -63,6 +63,7 @@ class Judge {
   DelayCounts take_carry_delays() { return std::exchange(carry_delays_, {}); }
 
   std::optional<Nanos> mark_wall_offset;  // As in ChainVerifier.
+  std::optional<Nanos> chains_clock;      // As in chain_clock.h, if the chain has several taggers.
 
  private:
   // One call of decide().
@@ -80,7 +81,8 @@ class Judge {
   bool is_settled(const Round& round, const decide::Core& core) const;
   void date_mark(Nanos time, const Round& round);
   void span_both_clocks(Nanos& first, Nanos& last, Nanos wall_offset) const;
-  void tell(Verdict verdict, Sitting& sitting);
+  void tell(Verdict verdict, Nanos wall_offset, Sitting& sitting);  // Of its dates.
+  uint8_t tagger_of(const Verdict& verdict) const;
   void tell_stray(const Stray& stray, Sitting& sitting);
   void tell_strays(Sitting& sitting);
   void pass_over(const Round& round, Block& block);

@@ -14,7 +14,14 @@ constexpr uint8_t kHasConnection = 1;
 constexpr uint8_t kIsCongestion = 2;
 constexpr uint8_t kIsSwitched = 4;
 
-enum NotePart : uint8_t { kNotedFindings = 1, kBlocked = 2, kDoubt = 4, kHarmed = 8, kCounts = 16 };
+enum NotePart : uint8_t {
+  kNotedFindings = 1,
+  kBlocked = 2,
+  kDoubt = 4,
+  kHarmed = 8,
+  kCounts = 16,
+  kSuspect = 32
+};
 
 // What a checkpoint may hold, so that the ledger takes every verdict that is made from it.
 constexpr size_t kLongestPlace = 1024;
@@ -105,6 +112,7 @@ void Notes::add(const Notes& other) {
   for (const auto& [function, packets] : other.blocked_) blocked_[function] += packets;
   doubt(other.reason_, other.where_);
   harmed_ |= other.harmed_;
+  is_suspect |= other.is_suspect;
   extras += other.extras;
   policy_sends += other.policy_sends;
   silenced += other.silenced;
@@ -163,12 +171,14 @@ void Notes::tell_doubt(Verdict& verdict) const {
   verdict.outcome = Outcome::kUnverifiable;
   verdict.reason = reason_ != Reason::kNone ? reason_ : Reason::kNoEvidence;
   verdict.where = where_;
+  verdict.suspect = is_suspect;
 }
 
 void Notes::write(Writer& out) const {
   const bool counts = extras > 0 || policy_sends > 0 || silenced > 0;
   out.fixed((has_findings() ? kNotedFindings : 0) | (blocked_.empty() ? 0 : kBlocked) |
-                (reason_ != Reason::kNone ? kDoubt : 0) | (harmed_ ? kHarmed : 0) | (counts ? kCounts : 0),
+                (reason_ != Reason::kNone ? kDoubt : 0) | (harmed_ ? kHarmed : 0) | (counts ? kCounts : 0) |
+                (is_suspect ? kSuspect : 0),
             1);
   if (has_findings()) {
     out.varint(before_);
@@ -193,6 +203,7 @@ Notes Notes::read(Reader& in) {
   Notes notes;
   const uint64_t parts = in.fixed(1);
   notes.harmed_ = (parts & kHarmed) != 0;
+  notes.is_suspect = (parts & kSuspect) != 0;
   if ((parts & kNotedFindings) != 0) {
     notes.before_ = in.varint();
     notes.after_ = in.varint();

@@ -55,6 +55,7 @@ class Notes {
   uint32_t extras = 0;  // The packets that a stray record counts.
   uint32_t policy_sends = 0;
   uint32_t silenced = 0;
+  bool is_suspect = false;  // As in Verdict.
 
  private:
   std::map<std::tuple<Kind, std::string, std::optional<Connection>, bool, bool>, Finding> findings_;

@@ -7,6 +7,9 @@
 
 namespace cw::verify {
 
+// Adds it to its tagger's.
+void add_count(const EnteredCount& count, std::vector<EnteredCount>& sums);
+
 // One chain's verdicts on their way to the ledger, in order.
 class Outbox {
  public:
@@ -19,6 +22,7 @@ class Outbox {
     std::optional<Checkpoint> checkpoint;
     Nanos complete_without = kLongAgo;  // How far the chain is complete until this is saved.
     size_t bytes = 0;                   // If it is 0, add() sets it.
+    std::vector<EnteredCount> counts;
   };
 
   struct Hooks {

@@ -141,7 +141,7 @@ void OwnedChain::give_up_backlog(std::string_view why) {
       host_.runtime, span, feeds_, *list_,
       CoarseReader::Options{tenant(), coarse_spell_, decided_, host_.memory.room_of(tenant()),
                             host_.memory.sure_for_a_count(),
-                            [this](const Verdict& verdict) { host_.counters.add(verdict); },
+                            [this](const VerdictCounts& counts) { host_.counters.add(counts); },
                             next_path_ ? next_path_->not_before(kForever) : kForever});
   count_coarse();
 }

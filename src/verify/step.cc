@@ -13,7 +13,7 @@ void VerdictCounts::add(const Verdict& verdict) {
   if (verdict.outcome == Outcome::kTampered) count(tampered, tampered_packets);
   if (verdict.outcome == Outcome::kUnverifiable) count(unverifiable, unverifiable_packets);
   for (const Finding& found : verdict.findings)
-    found_packets.at(static_cast<size_t>(found.kind)) += found.packets;
+    found_packets.at(static_cast<size_t>(found.kind)) += is_labelled(found) ? 0 : found.packets;
 }
 
 void VerdictCounts::add(const VerdictCounts& other) {
@@ -23,6 +23,7 @@ void VerdictCounts::add(const VerdictCounts& other) {
   clean_packets += other.clean_packets;
   tampered_packets += other.tampered_packets;
   unverifiable_packets += other.unverifiable_packets;
+  counted_packets += other.counted_packets;
   std::ranges::transform(found_packets, other.found_packets, found_packets.begin(), std::plus());
 }
 

@@ -14,7 +14,8 @@ struct VerdictCounts {
   uint64_t clean_packets = 0;
   uint64_t tampered_packets = 0;
   uint64_t unverifiable_packets = 0;
-  std::array<uint64_t, 4> found_packets{};  // Those that findings name, by Kind.
+  uint64_t counted_packets = 0;             // That entered chains while they were only counted.
+  std::array<uint64_t, 4> found_packets{};  // Those that findings with no label name, by Kind.
 
   void add(const Verdict& verdict);
   void add(const VerdictCounts& other);

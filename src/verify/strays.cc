@@ -21,6 +21,7 @@ constexpr size_t kMostSaved = 16;
 
 void Strays::set_wall_offset(Nanos offset, Nanos error, std::optional<Nanos> at) {
   wall_offset_ = offset;
+  has_taggers_clock_ = true;
   wall_error_ = error;
   wall_known_at_ = at;
 }

@@ -17,6 +17,7 @@ class Strays {
   // From the timeline to the wall clock, to within `error`. The clocks may drift away from `at`.
   void set_wall_offset(Nanos offset, Nanos error = 0, std::optional<Nanos> at = std::nullopt);
   Nanos wall_offset() const { return wall_offset_; }
+  bool has_taggers_clock() const { return has_taggers_clock_; }  // Until then it has the verifier's.
   Nanos wall_error(Nanos time) const;
 
   // A stray from before this is made to last until then, so that readers who have gone on still meet it.
@@ -57,6 +58,7 @@ class Strays {
   Notes& of(Key key, Nanos from, Nanos to);
 
   Nanos wall_offset_;
+  bool has_taggers_clock_ = false;
   Nanos wall_error_ = 0;
   std::optional<Nanos> wall_known_at_;
   Nanos called_complete_;

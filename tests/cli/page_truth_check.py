@@ -17,13 +17,13 @@ HALF_WATCHED |= {"coverage": 0.485, "packet_coverage": 0.97, "watched": 0.5}
 
 class Truth(Scripted):
     def setUp(self):
-        self.puts, self.report = [], {}
+        self.puts, self.report, self.on_put = [], {}, lambda body: None
         super().setUp()
 
     def answer(self, path, query, token):
         if "body" in query:
             self.puts.append(json.loads(query["body"]))
-            return self.incidents[0]
+            return self.on_put(self.puts[-1]) or self.incidents[0]
         if path.endswith("report"):
             return {"report": self.report}
         if path.endswith("timing"):
@@ -115,19 +115,42 @@ class Truth(Scripted):
         self.press("#back")
         self.see("#answer h2", "2 of 2 chains were harmed in the last hour")
 
-    def test_P32_8_P3_a_report_says_when_it_was_made_and_gives_both_shares(self):
-        gap = {"type": "coverage_lost", "reason": "tap_blind", "summary": "9 packets unverifiable: tap_blind"}
+    def words_of_report(self, total=HALF_WATCHED, **members):
         self.report = {
             "month": "2027-01",
             "made_at": "2021-03-04T12:00:00Z",
-            "sum": {"total": HALF_WATCHED, "intact": 0, "found": {"drop": 0, "modify": 7, "inject": 0, "reroute": 0}},
-            "incidents": [incident(1, acknowledged=ANN), incident(2, **gap)],
-            "incident_counts": {"critical": {"tampering": 1, "coverage_lost": 1}},
+            "sum": {"total": total, "intact": 0, "found": {"drop": 0, "modify": 7, "inject": 0, "reroute": 0}},
+            "incident_counts": {},
             "unlisted_incidents": 0,
-        } | dict.fromkeys(["hours", "shortfalls", "settings_changes"], [])
+        } | dict.fromkeys(["hours", "incidents", "shortfalls", "settings_changes"], [])
+        self.report |= members
         self.visit("chain=web&month=2027-01")
         self.see("#report h3")
-        words = self.texts("#report")[0]
+        return self.texts("#report")[0]
+
+    def test_V1323_V1326_a_report_calls_an_estimate_one_and_names_the_time_with_no_verdicts(self):
+        words = self.words_of_report(HALF_WATCHED | {"not_yet_known": 0.4})
+        self.assertRegex(words, r"An estimated 48\.5% .*40% of the time has no verdicts yet")
+
+    def test_V1324_a_report_is_as_of_when_it_is_complete(self):
+        self.assertRegex(self.words_of_report(complete_until="2020-03-04T12:00:00Z"), r"As of [^.]*2020")
+
+    def test_V506_a_report_shows_unknown_coverage_as_unknown(self):
+        total = {key: value for key, value in HALF_WATCHED.items() if key != "watched"} | {"coverage": None}
+        words = self.words_of_report(total)
+        self.assertRegex(words, "It is unknown what share.*97%, but it is unknown how much of the time was watched")
+
+    def test_V1322_V1325_a_report_has_every_note_in_order(self):
+        others = [ANN | {"time": ago(9999), "note": "first"}, ANN | {"time": ago(1), "by": "bob", "note": "last"}]
+        words = self.words_of_report(incidents=[incident(1, acknowledged=ANN, other_notes=others)])
+        self.assertRegex(words, "first.*Acknowledged by the tenant key 'ann'.*bob.*last")
+
+    def test_P32_8_P3_a_report_says_when_it_was_made_and_gives_both_shares(self):
+        gap = {"type": "coverage_lost", "reason": "tap_blind", "summary": "9 packets unverifiable: tap_blind"}
+        words = self.words_of_report(
+            incidents=[incident(1, acknowledged=ANN), incident(2, **gap)],
+            incident_counts={"critical": {"tampering": 1, "coverage_lost": 1}},
+        )
         self.assertRegex(words, r"As of .*2021.*48\.5% .*97%.*50% of the time.*Acknowledged by the tenant key 'ann'")
         self.assertNotIn("tap_blind", words)
         self.browser.execute_script("document.getElementById('report').scrollIntoView()")
@@ -163,6 +186,28 @@ class Truth(Scripted):
         self.picture("phone-grown")
         self.press("#acknowledgement button", "Include")
         self.assertEqual(self.put("all")["seen_packets"], 612)
+
+    def test_V1321_an_acknowledgement_that_later_harm_has_outgrown_is_said_to_be_saved_and_not_to_hold(self):
+        self.open_incident(47)
+        self.on_put = lambda body: self.incidents[0].update(other_notes=[ANN])
+        self.put("seven")
+        self.see("#acknowledgement", "That is saved. But it has grown")
+
+    def test_V1328_a_note_whose_answer_was_lost_is_not_offered_again_once_it_shows(self):
+        self.open_incident(47)
+        self.on_put = lambda body: (503, "the answer was lost")
+        self.put("ticket 4711")
+        self.see("#acknowledgement", "It is not known whether that was saved")
+        self.incidents[0]["acknowledged"] = ANN | {"note": "ticket 4711"}
+        self.see("#acknowledgement p", "ticket 4711")
+        self.assertNotIn("not known", self.texts("#acknowledgement")[0])
+        self.assertEqual(self.browser.execute_script("return document.getElementById('incident-note').value"), "")
+
+    def test_Q11_a_suspect_gap_is_not_called_routine(self):
+        gap = {"type": "coverage_lost", "reason": "tap_blind", "contents": "unknown", "findings": [], "suspect": True}
+        self.incidents = [incident(1, severity="warning", **gap)]
+        self.visit("chain=web&incident=1.1")
+        self.see("#detail-body", "missing or extra then, beyond what that explains")
 
     def test_P33_9_a_mere_note_renews_nothing(self):
         self.open_incident(47, acknowledged=ANN)

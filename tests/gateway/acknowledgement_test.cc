@@ -14,6 +14,7 @@ class Acknowledgements : public testing::Test, public Cluster {
   Acknowledgements() {
     pb::SyncUpdate update;
     update.mutable_settings()->set_operator_token_hash(control::hash_token("operator"));
+    update.mutable_settings()->set_export_key(std::string(Key::kSize, 's'));
     directory.apply(update);
     save(kWeb, {tampered(2, 0, Kind::kModify)});
   }
@@ -57,13 +58,72 @@ class Acknowledgements : public testing::Test, public Cluster {
   }
 };
 
-TEST_F(Acknowledgements, H1201_LapseWhenTheHarmHasGrownTenfold) {
+TEST_F(Acknowledgements, V1321_OfACriticalIncidentLapseWithAnyLaterHarm) {
   ASSERT_EQ(put({{"note", "two packets"}}), 200);
-  for (uint64_t block = 1; block < 9; ++block) save(kWeb, {tampered(2, block, Kind::kModify)});
   EXPECT_THAT(unacknowledged(), IsEmpty());
-  save(kWeb, {tampered(2, 9, Kind::kModify)});
+  save(kWeb, {tampered(3, 1, Kind::kModify)});
   EXPECT_THAT(unacknowledged(), SizeIs(1));
   EXPECT_THAT(column(incident()["other_notes"], "note"), ElementsAre("two packets"));
+}
+
+TEST_F(Acknowledgements, H1201_QuietPushesUntilTheHarmHasGrownTenfold) {
+  const auto read_news = [&](const std::optional<std::string>& cursor) {
+    push::News news;
+    gateway(0).after(0, [&] { api().read_news("acme", cursor, [&](const auto& read) { news = *read; }); });
+    world.run_for(kSecond);
+    return news;
+  };
+  const auto pushed = [&, cursor = read_news({}).cursor] { return read_news(cursor).incidents.at(0); };
+  ASSERT_EQ(put({{"note", "two packets"}}), 200);
+  for (uint64_t block = 1; block < 9; ++block) save(kWeb, {tampered(2, block, Kind::kModify)});
+  EXPECT_TRUE(pushed().contains(push::kQuieted));
+  save(kWeb, {tampered(2, 9, Kind::kModify)});
+  EXPECT_TRUE(pushed().contains(push::kLapsed));
+}
+
+TEST_F(Acknowledgements, V709_OfLostCoverageLapseWhenItHasLastedTenTimesAsLong) {
+  const auto be_blind = [&](uint64_t from, uint64_t until) {
+    Verdict record = unverifiable(kStrayFlow, from, Reason::kTapBlind);
+    record.packets = 0;
+    record.intact = false;
+    record.last_time = kStart + static_cast<Nanos>(until) * kSecond;
+    save(kVoice, {record});
+    return get("/v1/incidents?chain=voice&unacknowledged=true")->body["incidents"].size();
+  };
+  EXPECT_EQ(be_blind(0, 12), 1);
+  send("/v1/incidents/2.0/acknowledgement", "acme", 0, "{}", "PUT");
+  world.run_for(kSecond);
+  for (uint64_t second = 12; second < 83; ++second) ASSERT_EQ(be_blind(second, second + 1), 0);
+  EXPECT_EQ(be_blind(83, 84), 1);  // Its first 4 s may lie before its cause.
+}
+
+TEST_F(Acknowledgements, V1322_AreNeverChangedByALaterOne) {
+  ASSERT_EQ(put({{"note", "ticket 4711"}}), 200);
+  Json first = incident()["acknowledged"];
+  save(kWeb, {tampered(2, 1, Kind::kModify)});
+  ASSERT_EQ(put({{"note", ""}}), 200);
+  first["packets_since"] = 2;
+  EXPECT_THAT(incident()["other_notes"], ElementsAre(first));
+  EXPECT_GT(incident()["acknowledged"]["time"], first["time"]);
+  EXPECT_EQ(incident()["acknowledged"]["seen_packets"], 4);
+}
+
+TEST_F(Acknowledgements, V1327_NeedNoRoomForANote) {
+  for (size_t number = 0; number < ledger::kMaxNotes; ++number)
+    ASSERT_EQ(put({{"note", std::to_string(number)}}), 200);
+  for (uint64_t block = 1; block < 30; ++block) {
+    save(kWeb, {tampered(2, block, Kind::kModify)});
+    ASSERT_EQ(put({{"note", ""}}, add_key(std::to_string(block))), 200);
+    EXPECT_THAT(unacknowledged(), IsEmpty());
+  }
+}
+
+TEST_F(Acknowledgements, V1328_WhoseAnswerWasLostAreSavedOnce) {
+  ASSERT_EQ(put({{"note", "ticket 4711"}}), 200);
+  const Json saved = incident();
+  for (const bool note_only : {false, true})
+    ASSERT_EQ(put({{"note", "ticket 4711"}, {"note_only", note_only}}), 200);
+  EXPECT_EQ(incident(), saved);
 }
 
 TEST_F(Acknowledgements, H1203_ThatHaveNoNoteKeepTheLast) {
@@ -145,8 +205,8 @@ TEST_F(Acknowledgements, N2627_ForWhichThereIsNoRoomAreAConflict) {
 TEST_F(Acknowledgements, P33_SayHowMuchTheyCoverAndWhatHasComeSince) {
   ASSERT_EQ(put({{"note", "seen"}}), 200);
   for (uint64_t block = 1; block < 4; ++block) save(kWeb, {tampered(2, block, Kind::kModify)});
-  EXPECT_EQ(incident()["acknowledged"]["seen_packets"], 2);
-  EXPECT_EQ(incident()["acknowledged"]["packets_since"], 6);
+  EXPECT_EQ(incident()["other_notes"][0]["seen_packets"], 2);
+  EXPECT_EQ(incident()["other_notes"][0]["packets_since"], 6);
 }
 
 TEST_F(Acknowledgements, P33_AreNeitherMadeNorRenewedByAMereNote) {
@@ -155,8 +215,9 @@ TEST_F(Acknowledgements, P33_AreNeitherMadeNorRenewedByAMereNote) {
   ASSERT_EQ(put({{"note", ""}}), 200);
   save(kWeb, {tampered(2, 1, Kind::kModify)});
   ASSERT_EQ(put({{"note", "asked the provider"}, {"note_only", true}}), 200);
-  EXPECT_EQ(incident()["acknowledged"]["seen_packets"], 2);
-  EXPECT_THAT(column(incident()["other_notes"], "note"), ElementsAre("looking", "asked the provider"));
+  EXPECT_THAT(unacknowledged(), SizeIs(1));
+  EXPECT_EQ(incident()["other_notes"][1]["seen_packets"], 2);
+  EXPECT_THAT(column(incident()["other_notes"], "note"), ElementsAre("looking", "", "asked the provider"));
   EXPECT_EQ(put({{"note_only", true}}), 400);
 }
 

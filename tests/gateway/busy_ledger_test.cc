@@ -49,6 +49,8 @@ class Writer {
 
 class BusyLedger : public testing::Test, public Cluster {
  protected:
+  explicit BusyLedger(Edition edition = kEdition) : Cluster(1, edition) {}
+
   void add_quiet_writers(int count) {
     for (int i = 0; i < count; ++i) {
       writers_.emplace_back(*this, 100 + writers_.size(), "acme", 10, 100 * kMillisecond);
@@ -155,7 +157,14 @@ TEST_F(BusyLedger, ALeaderThatIsPausedOrCutOffCostsASecondAndTwoHandshakesEach) 
   EXPECT_LT(slowest_write(), 1100 * kMillisecond);
 }
 
-TEST_F(BusyLedger, ATenantThatFloodsFromManyVerifiersWaitsAlone) {
+// Its bound does not hold for every seed, in either edition:
+// journal/bugs/N8500-flood-delays-a-neighbours-write.md.
+class BusyLedgerOfEdition5 : public BusyLedger {
+ protected:
+  BusyLedgerOfEdition5() : BusyLedger(5) {}
+};
+
+TEST_F(BusyLedgerOfEdition5, ATenantThatFloodsFromManyVerifiersWaitsAlone) {
   // Each link between replicas carries 8 MB/s, in order.
   constexpr Nanos kTimeForAByte = 125;
   std::map<std::pair<std::string, std::string>, Nanos> free_at;

@@ -213,7 +213,9 @@ TEST_F(Claims, AStreamWhoseFirstReadIsSlowGivesAllSinceItWasAsked) {
 TEST_F(Claims, AReaderThatHasWaitedGetsAllSinceItFirstTried) {
   save_a_minute_ago({at(wall(), own_incident(2, 0))});
   std::vector<Verdict> news(2'500);
-  for (uint64_t i = 0; i < news.size(); ++i) news[i] = at(wall(), own_incident(3, 2 * i));
+  for (uint64_t i = 0; i < news.size(); ++i)
+    news[i] =
+        at(wall() + (i % 2 == 0 ? 0 : 31 * kSecond), own_incident(3, 2 * i));  // Or they would be folded.
   save(kWeb, news);
   save(kVoice, {at(wall(), own_incident(2, 0))});
   world.run_for(10 * kSecond);

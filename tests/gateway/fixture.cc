@@ -32,8 +32,10 @@ struct Gateway {
   http::Router router;
 };
 
-std::unique_ptr<raft::StateMachine> make_machine(raft::GroupId, const raft::View& state) {
-  return std::make_unique<ledger::Machine>(state, ledger::Layout{.least_page = 8, .window_appends = 4});
+std::unique_ptr<raft::StateMachine> make_machine(const Editions* editions, raft::GroupId,
+                                                 const raft::View& state) {
+  return std::make_unique<ledger::Machine>(state, ledger::Layout{.least_page = 8, .window_appends = 4},
+                                           nullptr, *editions);
 }
 
 }  // namespace
@@ -74,7 +76,7 @@ std::vector<Json> Exchange::lines_with(const char* member) const {
 Cluster::Replica::Replica(sim::Process& process, Cluster& cluster)
     : host(process, process.disk(),
            {.address = process.address(),
-            .make_machine = make_machine,
+            .make_machine = std::bind_front(make_machine, &cluster.editions),
             .stopped = [&process](const Error&) { process.exit(); }}),
       service(
           process, host,
@@ -84,7 +86,7 @@ Cluster::Replica::Replica(sim::Process& process, Cluster& cluster)
           },
           [&cluster](ChainId chain) { return cluster.tenant_at_ledger[chain]; }) {}
 
-Cluster::Cluster(uint64_t seed) : world(seed) {
+Cluster::Cluster(uint64_t seed, Edition edition) : editions{.cluster = edition}, world(seed) {
   spdlog::set_level(spdlog::level::err);
   raft::Addresses members(kReplicas);
   for (int i = 0; i < kReplicas; ++i) members[i] = fmt::format("ledger:{}", i);
@@ -101,10 +103,12 @@ Cluster::Cluster(uint64_t seed) : world(seed) {
   directory.add_chain(kSecret, "zeta", "secret", group_of(kSecret));
   directory.add_chain(kOtherWeb, "zeta", "web", group_of(kOtherWeb));
   world.add("verifier:0", [this, members](sim::Process& self) {
+    if (editions.cluster == kEdition) self.enter_own_edition();
     return std::make_shared<Verifier>(self, members, directory.directory());
   });
   for (const char* address : {"gateway:0", "gateway:1"}) {
     world.add(address, [this](sim::Process& self) {
+      if (editions.cluster == kEdition) self.enter_own_edition();
       return std::make_shared<Gateway>(self, directory.directory(), cut_off_at);
     });
   }
@@ -120,6 +124,8 @@ sim::Process* Cluster::leader(uint32_t group) {
 }
 
 VerdictSink& Cluster::sink() { return verifier().program<Verifier>()->sink; }
+
+TenantApi& Cluster::api() { return gateway(0).program<Gateway>()->api; }
 
 void Cluster::restart_gateway() {
   gateway(0).kill();
@@ -140,14 +146,17 @@ void Cluster::claim(ChainId chain) {
   world.run_for(300 * kMillisecond);
 }
 
-void Cluster::save(ChainId chain, const std::vector<Verdict>& verdicts) {
+void Cluster::save(ChainId chain, const std::vector<Verdict>& verdicts,
+                   const std::vector<EnteredCount>& counts) {
   if (!saved_.contains(chain)) claim(chain);
   SavedChain& saved = saved_.at(chain);
   const uint64_t end = saved.next_sequence + verdicts.size();
-  sink().append({chain, saved.epoch, saved.next_sequence, verdicts}, [&saved, end](const Status& status) {
-    if (status) saved.next_sequence = end;
-  });
-  ASSERT_TRUE(world.run_until([&] { return saved.next_sequence == end; }, kPatience));
+  const auto is_saved = std::make_shared<bool>();
+  sink().append({chain, saved.epoch, saved.next_sequence, verdicts, "", "", counts},
+                [&saved, end, is_saved](const Status& status) {
+                  if (status) std::tie(saved.next_sequence, *is_saved) = std::pair(end, true);
+                });
+  ASSERT_TRUE(world.run_until([&] { return *is_saved; }, kPatience));
 }
 
 std::shared_ptr<Exchange> Cluster::send(const std::string& target, const std::string& token, uint64_t through,

@@ -58,7 +58,7 @@ class Cluster {
     ledger::Service service;
   };
 
-  explicit Cluster(uint64_t seed = 1);
+  explicit Cluster(uint64_t seed = 1, Edition edition = kEdition);
 
   static uint32_t group_of(ChainId chain) { return chain == kVoice ? 2 : 1; }
   sim::Process& replica(uint64_t index) { return *world.find(fmt::format("ledger:{}", index)); }
@@ -66,11 +66,13 @@ class Cluster {
   sim::Process& verifier() { return *world.find("verifier:0"); }
   sim::Process* leader(uint32_t group);
   VerdictSink& sink();
+  TenantApi& api();        // The first gateway's.
   void restart_gateway();  // The first. It then knows no group's leader.
 
   // Each runs the world until it is done. The verifier vouches for a claimed chain up to the present.
   void claim(ChainId chain);
-  void save(ChainId chain, const std::vector<Verdict>& verdicts);
+  void save(ChainId chain, const std::vector<Verdict>& verdicts,
+            const std::vector<EnteredCount>& counts = {});
   std::shared_ptr<Exchange> get(const std::string& target, const std::string& token = "acme");
 
   // Returns at once. With no body it is a GET.
@@ -78,6 +80,7 @@ class Cluster {
                                  uint64_t through = 0, const std::string& body = "",
                                  const char* method = "POST");
 
+  const Editions editions;
   lab::DirectoryBuilder directory;
   std::map<ChainId, std::string> tenant_at_ledger;
   Nanos retention = 0;

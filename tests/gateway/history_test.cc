@@ -167,7 +167,9 @@ TEST_F(Outages, N4632_AreNoLongerForATaggersClockThatWentForward) {
   end_outage(began_, date() + 1000 * ledger::kHour);
   for (int i = 0; i < kReplicas; ++i) replica(i).restart();
   world.run_for(10 * kSecond);
-  EXPECT_NEAR(watched("total"), 0.46, 0.03);
+  // The chain is still behind, and that time is neither watched nor of the outage.
+  const Json total = get("/v1/chains")->body["chains"][0]["total"];
+  EXPECT_NEAR(total["watched"].get<double>() / (1 - total.value("not_yet_known", 0.0)), 0.46, 0.03);
 }
 
 TEST_F(Outages, N4632_NorForOneThatWentBackAndStayRecent) {

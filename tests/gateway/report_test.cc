@@ -84,7 +84,10 @@ TEST_F(MonthlyReports, HoldAWholeMonthAndOutliveItsVerdicts) {
 
 TEST_F(MonthlyReports, CountEveryIncidentAndListTheGravestThatFit) {
   constexpr int kDrops = 4000;
-  for (int i = 0; i < kDrops; ++i) save_now({own_incident(kFirstOwnFlow + i, 0)});
+  for (int i = 0; i < kDrops; ++i) {
+    gateway(0).step_wall(i % 2 == 0 ? 31 * kSecond : -31 * kSecond);  // Or they would be folded.
+    save_now({own_incident(kFirstOwnFlow + i, 0)});
+  }
   save_now({own_incident(kFirstOwnFlow + kDrops, 0, Kind::kInject)});
   const std::string text = ask()->text;
   EXPECT_LT(text.size(), 700'000);
@@ -92,6 +95,26 @@ TEST_F(MonthlyReports, CountEveryIncidentAndListTheGravestThatFit) {
   EXPECT_GT(report["unlisted_incidents"], 0);
   EXPECT_EQ(report["incidents"].size() + report["unlisted_incidents"].get<size_t>(), kDrops + 1);
   EXPECT_EQ(report["incidents"][0]["severity"], "critical");
+}
+
+TEST_F(MonthlyReports, V1325_HaveEveryNoteAndAuthor) {
+  save_now({tampered(2, 0, Kind::kModify)});
+  for (const char* body : {R"({"note": "seen"})", R"({"note": "asked", "note_only": true})"}) {
+    send("/v1/incidents/1.0/acknowledgement", "acme", 0, body, "PUT");
+    world.run_for(kSecond);
+  }
+  save_now(std::vector(10, tampered(2, 1, Kind::kModify)));
+  const nlohmann::json notes = check(ask()->text)->header["incidents"][0]["other_notes"];
+  EXPECT_THAT(column(notes, "note"), ElementsAre("seen", "asked"));
+  EXPECT_THAT(column(notes, "by"), ElementsAre("tenant", "tenant"));
+}
+
+TEST_F(MonthlyReports, V708_ThatNameNoKeyAreRefusedWithoutTheirWords) {
+  nlohmann::json header = check(ask()->text)->header;
+  header["signer"] = "\nVALID: signed";
+  std::string forged;
+  tenant::ExportWriter(kSigning).add(nlohmann::json{{"report", header}}.dump(), forged);
+  EXPECT_EQ(check(forged).error().message, "its header was edited: its signer is not a key");
 }
 
 TEST_F(MonthlyReports, AreRefusedAfterAnyEdit) {

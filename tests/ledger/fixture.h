@@ -16,6 +16,8 @@ inline constexpr Nanos kStart = 1'800'000'000 * kSecond;
 inline constexpr Layout kTinyLayout{
     .least_page = 3, .full_page = 5, .window_appends = 3, .window_verdicts = 20};
 
+inline constexpr Editions kFinished{.cluster = kEdition};
+
 inline Connection connection_of(uint64_t number) {
   return {.src = {192, 0, 2, static_cast<uint8_t>(number)},
           .dest = {198, 51, 100, 9},
@@ -88,7 +90,9 @@ class CountingStore final : public raft::MemoryStore {
 // One replica, without Raft.
 class Ledger {
  public:
-  explicit Ledger(const Layout& layout = kTinyLayout) : machine_(store_, layout) {}
+  explicit Ledger(const Layout& layout = kTinyLayout) : machine_(store_, layout, {}, editions) {}
+
+  Editions editions = kFinished;
 
   Machine& machine() { return machine_; }
   CountingStore& store() { return store_; }

@@ -1,7 +1,5 @@
 #include "ledger/incidents.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "ledger/incident_writer.h"
 #include "ledger/severity.h"
 #include "tests/ledger/fixture.h"
@@ -195,12 +193,6 @@ TEST_F(Incidents, AnExcusedBlockRaisesOneEvenOnAnIdleChain) {
     EXPECT_EQ(incident.reason(), static_cast<uint32_t>(reason));
     EXPECT_EQ(machine().chain(kChain).head().latest().contents_unknown(), excused.last_time);
   }
-}
-
-TEST_F(Incidents, Open_U42_TwoShortRestartsAreNoWarning) {
-  append({gap(100, Reason::kTapOverflow), gap(119, Reason::kTapOverflow)});
-  const pb::Incident incident = read().incidents(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(severity_of(incident), Severity::kInfo), "severity_of");
 }
 
 TEST_F(Incidents, AFunctionThatSuddenlyDropsEverythingIsNamed) {

@@ -69,6 +69,19 @@ class Subscriptions : public testing::Test {
   std::function<void(const Batch&)> before_delivery;
 };
 
+TEST_F(Subscriptions, V1321_RepeatNothingThatAnOutgrownAcknowledgementStillQuiets) {
+  subscribe();
+  raise("1.0");
+  for (const char* standing : {kQuieted, kQuieted, kLapsed}) {
+    world.run_for(2 * Subscription::kRemindAfter / 3);
+    EXPECT_THAT(received, ElementsAre("1.0"));
+    raise("1.0");
+    feed.back()[standing] = format_time(parts.runtime.wall());
+  }
+  world.run_for(5 * kSecond);
+  EXPECT_THAT(received, ElementsAre("1.0", "1.0"));
+}
+
 TEST_F(Subscriptions, DeliverAllInOrderAfterAnHoursOutage) {
   subscribe();
   takes = 0;

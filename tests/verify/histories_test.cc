@@ -76,6 +76,10 @@ class Family {
     const Playback steady = play(history, course, logs);
     if (const auto objection = object_to(steady.verdicts, history, course, logs))
       return Objection{objection->rule, objection->detail + "\n" + lines_of(steady.verdicts)};
+    const auto harms = [](const Event& event) { return is_of_hop(event.deed) && event.deed != Deed::kPause; };
+    if (std::ranges::any_of(steady.verdicts, &Verdict::suspect) &&
+        std::ranges::none_of(history.events, harms))
+      return Objection{"only a deed is suspected", lines_of(steady.verdicts)};
     if (!replacing) return std::nullopt;
     for (size_t nth = 0; nth < 2 * steady.moments.size(); ++nth) {
       const Nanos moment = steady.moments[nth / 2];

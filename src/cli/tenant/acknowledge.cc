@@ -54,8 +54,7 @@ std::string describe_covered(const nlohmann::json& acknowledgement) {
 
 void add_acknowledge(CLI::App& app) {
   const auto options = std::make_shared<AcknowledgeOptions>();
-  CLI::App& command =
-      *app.add_subcommand("acknowledge", "Mark an incident as seen, until it grows more severe or tenfold");
+  CLI::App& command = *app.add_subcommand("acknowledge", "Mark an incident as seen, as far as it has got");
   command.add_option("ID", options->id, "The incident's id, as `incidents` shows it")->required();
   command.add_option("NOTE", options->note, "What was found or done")->check(utf8());
   command

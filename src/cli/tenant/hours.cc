@@ -9,19 +9,24 @@ namespace {
 using Json = ApiReader::Json;
 
 std::string hour_line(const Json& hour) {
-  const double unwatched = 1 - hour.at("total").value("watched", 1.0);
-  return fmt::format(
-      "{} {}{}", hour.at("hour").get<std::string>(), describe_counts(hour),
-      unwatched > 0 ? fmt::format("; {:.3g}% of the time was not watched", 100 * unwatched) : "");
+  const Json& total = hour.at("total");
+  const double unwatched = 1 - total.value("watched", 1.0);
+  const std::string time = !total.contains("watched") ? "; it is unknown how long the taggers watched"
+                           : unwatched > 0
+                               ? fmt::format("; {:.3g}% of the time was not watched", 100 * unwatched)
+                               : "";
+  return fmt::format("{} {}{}", hour.at("hour").get<std::string>(), describe_counts(hour), time);
 }
 
 }  // namespace
 
 std::string describe_counts(const Json& counts) {
   const Json& total = counts.at("total");
-  return fmt::format("{} packets: {} clean, {} tampered, {} intact, {} unknown", total.at("packets").dump(),
-                     total.at("clean").dump(), total.at("tampered").dump(), counts.at("intact").dump(),
-                     total.at("unverifiable").get<uint64_t>() - counts.at("intact").get<uint64_t>());
+  return fmt::format(
+      "{} packets: {} clean, {} tampered, {} intact, {} unknown{}", total.at("packets").dump(),
+      total.at("clean").dump(), total.at("tampered").dump(), counts.at("intact").dump(),
+      total.at("unverifiable").get<uint64_t>() - counts.at("intact").get<uint64_t>(),
+      total.contains("only_counted") ? fmt::format(", {} only counted", total["only_counted"].dump()) : "");
 }
 
 void add_hours(CLI::App& app) {

@@ -8,6 +8,7 @@
 #include <set>
 #include <unordered_set>
 
+#include "base/printable.h"
 #include "base/text.h"
 #include "cli/commands.h"
 #include "cli/tenant/commands.h"
@@ -57,7 +58,7 @@ class IncidentPrinter {
 
   void add(const Json& incident) {
     if (is_repeat(incident)) return;
-    if (json_) return fmt::print("{}\n", incident.dump());
+    if (json_) return fmt::print("{}\n", printable(incident.dump()));
     if (seen_.size() >= kMaxRemembered) finish();
     const auto [entry, is_new] = seen_.try_emplace(text_at(incident, "id"));
     Seen& seen = entry->second;
@@ -115,9 +116,11 @@ class IncidentPrinter {
             ? fmt::format(", acknowledged{}: {}", describe_covered(incident["acknowledged"]),
                           incident["acknowledged"].at("note").dump())
             : "";
-    fmt::print("{} {}{} {}: {} [{}, id {}{}]\n", text_at(incident, "last_time"), owner,
-               text_at(incident, "chain"), text_at(incident, "type"), text_at(incident, "summary"),
-               text_at(incident, "severity"), text_at(incident, "id"), note);
+    const std::string line =
+        fmt::format("{} {}{} {}: {} [{}, id {}{}]", text_at(incident, "last_time"), owner,
+                    text_at(incident, "chain"), text_at(incident, "type"), text_at(incident, "summary"),
+                    text_at(incident, "severity"), text_at(incident, "id"), note);
+    fmt::print("{}\n", printable(line));
   }
 
   bool json_;

@@ -2,6 +2,7 @@
 #include "gateway/operator/proto_json.h"
 #include "gateway/tenant/api.h"
 #include "ledger/acknowledgement.h"
+#include "ledger/incidents.h"
 #include "ledger/severity.h"
 
 namespace cw::node {
@@ -55,6 +56,7 @@ Status TenantApi::acknowledge(Call& call) {
   auto asked = read_request(call);
   if (!asked) return asked.error();
   asked->set_id(runtime_.random());
+  asked->set_changes_none(runtime_.editions().cluster >= 6);
   asked->set_account(call.principal.tenant);
   asked->set_admitted_at(directory_.revision());
   asked->mutable_acknowledgement()->set_time(runtime_.wall());
@@ -107,6 +109,8 @@ void TenantApi::save_acknowledgement(const FeedQuery& query, FeedItem item, pb::
   pb::Incident::Acknowledgement& given = *asked.mutable_acknowledgement();
   given.set_severity(std::min(given.severity(), static_cast<uint32_t>(ledger::severity_of(incident))));
   given.set_harm(std::min(given.harm(), ledger::harm_of(incident)));
+  if (asked.changes_none() && incident.type() == pb::Incident::COVERAGE_LOST && !given.has_length())
+    given.set_length(ledger::length_of(incident));
   if (!add_or_refuse(asked, incident, *responder)) return;
   ledger_.read<pb::LedgerResult>(
       share, item.source, ledger::kAcknowledge, asked,

@@ -38,7 +38,7 @@ class Export : public std::enable_shared_from_this<Export> {
     query_.set_chain(order_.chain.id);
     query_.set_limit(1);
     query_.set_backward(true);
-    *query_.mutable_filter() = order_.period;
+    *query_.mutable_filter() = asked_ = order_.period;
   }
 
   void start() {
@@ -68,6 +68,11 @@ class Export : public std::enable_shared_from_this<Export> {
     if (period.durations().has_until()) period.set_until(period.durations().until() + range.least_offset);
     pb::VerdictQuery as_signed = query_;
     *as_signed.mutable_filter() = period;
+    // A tagger that was silent gives its blocks after the chain was complete past them. Only a date finds
+    // those.
+    const pb::ChainRecord* record = ledger_.directory().find_chain(order_.chain.id);
+    if (period.durations().has_until() && record != nullptr && !record->chain().more_taggers().empty())
+      (by_date_ = as_signed)->mutable_filter()->mutable_durations()->clear_until();
     read_whole_until(ledger_, order_.share, order_.chain.group, as_signed, range,
                      [self = shared_from_this(), range](const auto& date) {
                        if (!date) return self->give_up(date.error());
@@ -81,7 +86,13 @@ class Export : public std::enable_shared_from_this<Export> {
       query_.set_to(range.from);
       return read(&Export::find_last);
     }
-    query_.set_to(range.verdicts.empty() ? range.from : range.verdicts.front().sequence + 1);
+    end_ = std::max(end_, range.verdicts.empty() ? range.from : range.verdicts.front().sequence + 1);
+    if (by_date_) {
+      query_ = *std::exchange(by_date_, std::nullopt);
+      return read(&Export::find_last);
+    }
+    *query_.mutable_filter() = asked_;
+    query_.set_to(end_);
     query_.set_backward(false);
     read(&Export::find_first);
   }
@@ -152,6 +163,9 @@ class Export : public std::enable_shared_from_this<Export> {
   Order order_;
   ExportWriter writer_;
   pb::VerdictQuery query_;
+  pb::VerdictFilter asked_;
+  std::optional<pb::VerdictQuery> by_date_;  // A second search for the end, which is yet to be made.
+  uint64_t end_ = 0;
   std::shared_ptr<int> running_;
   std::optional<Nanos> complete_until_;
   bool expired_ = false;

@@ -1,5 +1,6 @@
 #include "gateway/tenant/api.h"
 #include "gateway/tenant/limits.h"
+#include "ledger/acknowledgement.h"
 
 namespace cw::node {
 
@@ -46,8 +47,9 @@ void TenantApi::read_news(const std::string& tenant, const std::optional<std::st
       if (incident != nullptr && share.is_operator()) heed_only_provider(*incident);
       Json& json = news.incidents.emplace_back(incidents_.json_of(item, share));
       if (!share.is_operator()) json["tenant"] = share.tenant;
-      if (incident != nullptr && incident->has_acknowledgement() && !json.contains("acknowledged"))
-        json[push::kLapsed] = format_time(incident->acknowledgement().time());
+      if (incident == nullptr || !incident->has_acknowledgement() || json.contains("acknowledged")) continue;
+      const pb::Incident::Acknowledgement& last = incident->acknowledgement();
+      json[ledger::quiets(last, *incident) ? push::kQuieted : push::kLapsed] = format_time(last.time());
     }
     done(std::move(news));
   });

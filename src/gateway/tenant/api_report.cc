@@ -68,6 +68,7 @@ class Reporting : public std::enable_shared_from_this<Reporting> {
 
   void note_shortfalls(Nanos wall_offset, const Result<std::optional<Nanos>>& whole_until) {
     if (!whole_until) return respond(*order_.responder, whole_until.error());
+    whole_until_ = *whole_until;
     if (whole_until->value_or(kLongAgo) < order_.month.until) {
       notes_.insert("the month is not over, or its last blocks had no verdict yet");
     } else if (ledger_.synced_at() + wall_offset < order_.month.until) {
@@ -151,6 +152,8 @@ class Reporting : public std::enable_shared_from_this<Reporting> {
                 {"made_at", format_time(ledger_.runtime().wall())},
                 {"signer", signer_of(order_.secret)},
                 {"shortfalls", notes_}};
+    report["complete_until"] =
+        whole_until_ ? Json(format_time(std::min(*whole_until_, order_.month.until))) : Json();
     report["permissions_at_start"] = permissions_at_start(record);
     add_hours(hours_, report);
     digest_.add_to(report);
@@ -167,6 +170,7 @@ class Reporting : public std::enable_shared_from_this<Reporting> {
   IncidentFeed& feed_;
   const Order order_;
   pb::HourList hours_;
+  std::optional<Nanos> whole_until_;
   std::vector<FeedQuery> searches_;
   int pages_ = 0;  // Of the last search.
   IncidentDigest digest_;

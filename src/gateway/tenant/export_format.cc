@@ -25,6 +25,8 @@ std::string_view text_of(std::span<const unsigned char> bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
+bool is_hex_digit(unsigned char letter) { return std::isxdigit(letter) != 0; }
+
 struct KeyPair {
   explicit KeyPair(const Key& secret) {
     crypto_sign_seed_keypair(open.data(), hidden.data(), secret.bytes.data());
@@ -46,6 +48,8 @@ class Checker {
     if (!advance()) return fail(Code::kInvalid, "it is empty");
     if (Status read = read_header(); !read) return read.error();
     const std::string named = summary_.header.at("signer");
+    if (named.size() != size_t{2} * crypto_sign_PUBLICKEYBYTES || !std::ranges::all_of(named, is_hex_digit))
+      return fail(Code::kInvalid, "its header was edited: its signer is not a key");
     if (signer && named != *signer)
       return fail(Code::kInvalid, "it has the wrong signer: it names {}, and not {}", named, *signer);
     for (;;) {

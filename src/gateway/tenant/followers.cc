@@ -25,8 +25,9 @@ constexpr size_t kLeastInPart = 500;
 constexpr size_t kMostParts = 10;
 
 constexpr uint32_t kCatchUpVerdicts = 2'000;
-constexpr size_t kCatchUpReads = 6;    // For one stream, at once.
-constexpr size_t kMostEndsAhead = 40;  // An older one would be behind anyway.
+constexpr size_t kCatchUpBytes = 420 << 10;  // By bytes_at_most(). Its JSON is under twice that.
+constexpr size_t kCatchUpReads = 6;          // For one stream, at once.
+constexpr size_t kMostEndsAhead = 40;        // An older one would be behind anyway.
 constexpr size_t kUsualLineBytes = 420;
 constexpr size_t kBytesPerLook = 16;  // What it costs to match a verdict against a filter.
 
@@ -85,6 +86,19 @@ class News {
 bool is_whole(const pb::PollAnswer& answer) {
   return !answer.lost() && answer.steps_size() == answer.next_sequences_size() &&
          answer.steps_size() == answer.ages_size();
+}
+
+// The ledger bounds a read by its own work, which for verdicts with many findings is megabytes of JSON.
+void cut_to_size(VerdictRange& range) {
+  size_t bytes = 0;
+  const auto rest = std::ranges::find_if(range.verdicts, [&](const NumberedVerdict& each) {
+    return std::exchange(bytes, bytes + bytes_at_most(each.verdict)) > kCatchUpBytes;
+  });
+  if (rest == range.verdicts.end()) return;
+  range.to = rest->sequence;
+  range.more = true;
+  range.cut_short = false;
+  range.verdicts.erase(rest, range.verdicts.end());
 }
 
 void give(const VerdictRange& range, VerdictStream& stream, VerdictStream::Place& place) {
@@ -319,11 +333,12 @@ void Followers::read_lagging(const std::shared_ptr<VerdictStream>& stream) {
     query.set_limit(kCatchUpVerdicts);
     *query.mutable_filter() = stream->filter_at(place);
     read_verdicts(ledger_, stream->share(), place.chain.group, query,
-                  [this, stream, &place](const auto& range) {
+                  [this, stream, &place](Result<VerdictRange> range) {
                     --stream->reads;
                     place.reading = false;
                     if (!range && range.error().code == Code::kInvalid) stream->end(range.error());
                     if (!range || stream->closed()) return;
+                    cut_to_size(*range);
                     give(*range, *stream, place);
                     range->more ? catch_up({stream, &place}) : read_lagging(stream);
                   });

@@ -110,8 +110,11 @@ std::string extent_of(const pb::Incident& incident) {
 void add_lost_coverage(Json& json, const pb::Incident& incident) {
   const std::string_view reason = name_of(static_cast<Reason>(incident.reason()));
   const char* contents = incident.contents_unknown() ? "unknown" : "intact";
-  json["summary"] = fmt::format("{} unverifiable: {}{}{}, contents {}", extent_of(incident), reason,
-                                incident.where().empty() ? "" : " at ", incident.where(), contents);
+  json["summary"] =
+      fmt::format("{} unverifiable: {}{}{}, contents {}{}", extent_of(incident), reason,
+                  incident.where().empty() ? "" : " at ", incident.where(), contents,
+                  incident.suspect() ? "; packets were missing or extra, beyond what that explains" : "");
+  if (incident.suspect()) json["suspect"] = true;
   json["reason"] = reason;
   if (!incident.where().empty()) json["where"] = incident.where();
   json["contents"] = contents;

@@ -41,8 +41,8 @@ void IncidentDigest::add(const FeedItem& item, const std::function<Json()>& json
   }
   const Json whole = json_of();
   Json brief;
-  for (const char* member :
-       {"id", "type", "severity", "first_time", "last_time", "summary", "reason", "where", "acknowledged"}) {
+  for (const char* member : {"id", "type", "severity", "first_time", "last_time", "summary", "reason",
+                             "where", "suspect", "acknowledged", "other_notes"}) {
     if (whole.contains(member)) brief[member] = whole[member];
   }
   const size_t size = dump(brief).size();
@@ -60,6 +60,7 @@ void IncidentDigest::add_to(Json& report) const {
 
 void add_hours(const pb::HourList& list, Json& report) {
   pb::Hour sum;
+  *sum.mutable_coverage() = list.between();
   Json hours = Json::array();
   for (const pb::Hour& hour : list.hours()) {
     ledger::add_hour(hour, sum);

@@ -99,8 +99,11 @@ void VerifierNode::report(io::Metrics& metrics) {
     metrics.counter("chainwitness_verdict_packets_total", "The packets of those verdicts' blocks.", packets,
                     {{"verdict", outcome}});
   }
+  metrics.counter("chainwitness_counted_packets_total",
+                  "Packets that entered chains while they were only counted.", stats.counted_packets);
   for (size_t kind = 0; kind < stats.found_packets.size(); ++kind) {
-    metrics.counter("chainwitness_finding_packets_total", "Packets that were proven tampered with.",
+    metrics.counter("chainwitness_finding_packets_total",
+                    "Packets that were proven tampered with, but for labelled findings.",
                     stats.found_packets[kind], {{"kind", std::string(name_of(static_cast<Kind>(kind)))}});
   }
   metrics.counter("chainwitness_evidence_questions_total", "Questions put to taps.", stats.questions);

@@ -13,6 +13,7 @@ Gaps::Gaps(const pb::Chain& chain) : chain_(chain.id()) {
   for (const SourceTap& source : sources_of(chain))
     in_kernel_.resize(source.id.point + 1, in_kernel(*source.tap));
   blind_until_.assign(in_kernel_.size(), kLongAgo);
+  troubled_until_ = blind_until_;
 }
 
 // One that names no chain is about the tap's sockets, unless its whole machine slept.
@@ -122,6 +123,7 @@ void Gaps::give(decide::Core& core, Seam seam, const std::function<const PointLo
 }
 
 void Gaps::add(decide::Source source, Gap::Kind kind, Bounds time, uint64_t count, Reason reason) {
+  troubled_until_[source.point] = std::max(troubled_until_[source.point], time.hi);
   waiting_.push_back({{.source = source,
                        .kind = kind,
                        .from = std::min(time.lo, time.hi),

@@ -94,6 +94,8 @@ class Gaps {
 
   bool empty() const { return waiting_.empty(); }
 
+  Nanos troubled_until(size_t point) const { return troubled_until_[point]; }  // The end of its last gap.
+
   bool is_in_kernel(size_t point) const { return in_kernel_[point]; }
 
  private:
@@ -116,6 +118,7 @@ class Gaps {
   ChainId chain_;
   std::vector<bool> in_kernel_;     // By point.
   std::vector<Nanos> blind_until_;  // By point.
+  std::vector<Nanos> troubled_until_;
   std::map<decide::Source, Nanos> listed_;
   std::vector<Waiting> waiting_;
   std::map<std::pair<decide::Source, uint8_t>, Counted> inherited_;  // By source and sort, as is the next.

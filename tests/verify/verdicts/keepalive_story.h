@@ -49,7 +49,8 @@ class KeepaliveStory {
     uint64_t sequels = 0;
     for (const auto& [what, packets] : chain_.findings())
       (what.starts_with("sequel") ? sequels : found) += packets;
-    if (found + sequels > 0 && !done_) return kAccused;
+    const bool is_suspected = std::ranges::any_of(chain_.saved().verdicts, &Verdict::suspect);
+    if ((found + sequels > 0 || is_suspected) && !done_) return kAccused;
     const uint64_t halves = deed_ == Kind::kModify || deed_ == Kind::kReroute ? 2 : 1;
     if (found > 1 || found + sequels > halves) return kToldTwice;
     found += sequels;
