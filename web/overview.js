@@ -50,7 +50,7 @@ const STANDINGS = {
   unconfirmed: {sort: 'lasting_doubt', name: 'Unconfirmed', tone: 'warn', text: 'Timing could not confirm some packets'},
   behind: {name: 'Behind', tone: 'warn', text: 'Its newest verdicts are not in'},
   congested: {sort: 'congestion', name: 'Congested', tone: 'plain', text: 'A full queue dropped packets'},
-  switched: {sort: 'switched', name: 'Switched', tone: 'plain', text: 'Packets dropped or copied, as a switch does'},
+  switched: {sort: 'switched', name: 'Switched', tone: 'plain', text: 'Packets dropped, copied or led elsewhere, as a switch does'},
   intact: {sort: 'coverage_lost', name: 'No findings', tone: 'good', text: 'Partly unconfirmed'},
   clean: {name: 'No findings', tone: 'good', text: ''},
   idle: {name: 'Idle', tone: 'plain', text: ''},

@@ -126,6 +126,7 @@ export function summarize(latest, span, stop) {
       doubt && adviceBox(aboutIncident(doubt), newest(doubt, span)),
       allBlocked.length > 0 && adviceBox(aboutIncident(allBlocked[0]), newest(allBlocked[0], span)),
       harm('drop', congestion, span, fewCongested),
+      harm('reroute', switched, span, fewSwitched),
       harm('drop', switched, span, fewSwitched),
       harm('inject', switched, span, fewSwitched),
     ].filter(Boolean);

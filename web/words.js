@@ -94,8 +94,8 @@ const AGAINST_A_SELECTOR = [
 
 const SWITCHED = {
   meaning:
-    'Your provider has declared a switch on that link. A switch drops whole connections, as for a security group, and copies packets while a guest migrates. These look like that, but nothing proves why it happened.',
-  action: 'If that traffic should have passed, check your security groups, and then ask your provider.',
+    'A switch drops whole connections, as for a security group, copies packets while a guest migrates, and takes frames where their sender has addressed them. These look like that, but nothing proves why it happened.',
+  action: 'If that traffic should have passed, check your security groups and the sender, and then ask your provider.',
 };
 
 const CONGESTION = {
