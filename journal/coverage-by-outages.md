@@ -32,6 +32,7 @@ A block that turns up later takes its packets off the count or the estimate.
 
 - Each record of a silent tagger moved its watched time on. Its late blocks then looked like a step of the clock. The property test found it: 63% for 90%.
 - Each half second's estimate was rounded down by itself, which loses a tenth at 10 packets/s and all at 1. The property test found that too.
+- A record settled the time before it as idle. But when all taps restart, a stray of the outage's last moment comes before the record of all of it. V701's control read 85% for 24%, which the property test had not drawn. Only a block settles idle time now.
 - Leaving a witness's excused packets out of its strays broke `BusyTroubles`, whose checker wants each excused injection shown. The ledger leaves them out of the total instead.
 
 ## Cost

@@ -152,11 +152,17 @@ Nanos watched_until(Nanos date, const Tagger& tagger) {
   return since.length() - time_within(tagger.outages(), since);
 }
 
-// A shorter pause may be that of blocks which have yet to be listed.
-void note_idle_until(Nanos date, Tagger& tagger) {
-  if (tagger.past_ms().empty() || date - tagger.watched_to() <= kDisorder) return;
+// Since its last block. A shorter pause may be that of blocks which have yet to be listed.
+Nanos idle_until(Nanos date, const Tagger& tagger) {
+  if (tagger.past_ms().empty() || date - tagger.watched_to() <= kDisorder) return 0;
   const Nanos idle = watched_until(date, tagger);
-  if (idle <= kDisorder) return;
+  return idle > kDisorder ? idle : 0;
+}
+
+// Only a block settles that. A stray of an outage's end may come before the record of all of it.
+void note_idle_until(Nanos date, Tagger& tagger) {
+  const Nanos idle = idle_until(date, tagger);
+  if (idle == 0) return;
   tagger.set_watched_to(date);
   begin_piece(idle / kMillisecond, tagger);
   begin_piece(0, tagger);
@@ -255,7 +261,6 @@ void note_spanned(Dates dates, const Tagger& tagger, Nanos arrived, pb::Outages&
 
 void add_own_outage(const Verdict& record, Dates dates, uint64_t listed, Tagger& tagger,
                     pb::Coverage& change) {
-  note_idle_until(dates.first, tagger);
   pb::Outage added = news_of(dates, tagger.outages());
   added.set_listed(listed);
   if (record.reason == Reason::kTapOverflow && listed > 0) {
@@ -266,7 +271,7 @@ void add_own_outage(const Verdict& record, Dates dates, uint64_t listed, Tagger&
     if (!tagger.outages().empty() && dates.overlap(*tagger.outages().rbegin()) > -kDisorder)
       whole = added.length() + tagger.outages().rbegin()->length();
     added.set_guessed(packets_in({dates.last - added.guessed_length(), dates.last}, tagger,
-                                 std::max(whole, kShortestSample)));
+                                 std::max(whole, kShortestSample), idle_until(dates.first, tagger)));
   }
   add_outage(std::move(added), *tagger.mutable_outages(), change);
 }
@@ -325,7 +330,6 @@ pb::Coverage note_count(const pb::LedgerCommand::Count& count, Nanos arrived, pb
   pb::Coverage change;
   if (dates.length() == 0) return change;
   note_spanned(dates, tagger, arrived, outages, change);
-  note_idle_until(dates.first, tagger);
   pb::Outage added = news_of(dates, tagger.outages());
   added.set_counted(portion(std::min(count.packets(), kMostPackets), added.length(), whole.length()));
   add_outage(std::move(added), *tagger.mutable_outages(), change);
@@ -347,10 +351,8 @@ Nanos heard_at(uint8_t tagger, const pb::Outages& outages) {
 uint64_t expected_packets(const pb::Outages& outages, Nanos from, Nanos until) {
   uint64_t packets = 0;
   for (const Tagger& tagger : outages.taggers()) {
-    // Its past holds the idle time before its last outage.
-    const Nanos since =
-        tagger.outages().empty() ? 0 : tagger.outages().rbegin()->last() - tagger.watched_to();
-    const Nanos idle = from - tagger.heard_at() - std::max<Nanos>(since, 0);
+    const Nanos idle =
+        from - tagger.heard_at() - time_within(tagger.outages(), {tagger.watched_to(), kLatestDate});
     packets = plus(packets, packets_in({from, until}, tagger, std::max(until - from, kShortestSample),
                                        idle > kDisorder ? idle : 0));
   }

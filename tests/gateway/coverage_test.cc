@@ -250,6 +250,14 @@ TEST_F(Coverage, V1302_AnOutageCountsOnceThoughStraysAndARecordTellOfIt) {
   expect_truth();
 }
 
+TEST_F(Coverage, AnOutageIsNotIdleTimeThoughAStrayOfItsEndComesFirst) {
+  run(40);
+  stall(50);
+  catch_up({stray(0, 89, Reason::kTapBlind, 100), record(0, 40, Reason::kTaggerRestarted)});
+  run(20);
+  expect_truth();
+}
+
 TEST_F(Coverage, V701_ShedTimeIsNotWatched) {
   run(30);
   lose(0, 50, Reason::kTapOverflow);
