@@ -55,6 +55,10 @@ class Released(unittest.TestCase):
             for new, old in zip(now, then):
                 if "findings" in old:
                     old.pop("summary", None)  # It is not stored, but worded from them.
+                if words[0] == "hours" and "watched" not in old["total"]:  # V506: it was only of counted packets.
+                    self.assertIsNone(new["total"]["coverage"])
+                    old = old | {"total": dict(old["total"])}
+                    old["total"]["packet_coverage"] = old["total"].pop("coverage")
                 self.assertEqual(as_then(new, old), old, words)
 
     def expect_trust(self, cluster: Deployment, answers: Any) -> None:
