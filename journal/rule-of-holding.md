@@ -49,3 +49,19 @@ It ended ten of the thirteen, and harmed none of 132 random chains. A developer 
 | Left a busy connection parked | [Catches up](catching-up.md) |
 
 The family shrinks, but can still arise. `tests/bugs/plane/random_shapes.py` looks for its next member.
+
+## Runs of the result
+
+These are our own, on five cores of a shared machine at a load of about 100, with a backlog of 16,384.
+
+| Run | 0.7.0 | Now |
+|---|---|---|
+| Shapes of seed 4 | 4 of 6 chains harmed | None in 20 runs, with stops, kills, reloads and filters |
+| 108 fresh shapes, with those and with stalls | | None harmed |
+| Seed 6, likewise | | One chain in 18 runs ([N8100](bugs/N8100-moving-sender-beside-a-flood.md)) |
+| `bench cluster`, one server, 4,200 packets/s, two seeds: covered | 100%, 100% | 100%, 100% |
+| Its cores | 0.176, 0.184 | 0.168, 0.175 |
+| Its packets held | 1.1%, 1.2% | 1.5%, 1.4% |
+| Its added delay at p99, ms | 0.75, 0.99 | 1.16, 1.04 |
+
+The benches at full size could not keep their rate on those cores, and say nothing.

@@ -11,4 +11,4 @@ Class: HARM
 
 **Fix.** V303's. The accusation is gone, and the loss is its limit.
 
-**Test.** `HoldLossTest.V403_*`, which fails without the lapse.
+**Test.** `HoldLossTest.V403_*`, which fails without the lapse. `tests/bugs/cloud/stopping_guest_loses_held_packets.py` first asked that nothing be lost, and now checks that only a last datagram is, with no finding. It passed its one run, and has no mark.

@@ -7,6 +7,9 @@ With --stalls a random CPU stands still for 50 to 150 ms, twice a second. With -
 reloaded every few seconds, and an agent puts filters on its devices.
 """
 
+# Fixed: V307 --seed 4 --events
+# Open: N8100 --seed 6 --events --stalls
+# Shows: by timing
 # Needs: own cores
 
 import fcntl
