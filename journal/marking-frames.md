@@ -40,6 +40,7 @@ We used the label `switched` for what senders cause, and added none. Each reader
 - **Each departure lets each point have a frame once.** True of a switch, but a multicast that passed two functions could then be replayed twice untold. So only the first copy of each distinct frame is excused, and the next are minor.
 - **A departure proves that a sender sent it.** A link could forge a multicast ahead of a bridge, which then passed it on, and so excused it.
 - **A new owner can treat earlier losses as a gap.** Late answers took later losses of their connection, and the shortfall moved on past the gap. With a new owner every 2.3 s, 256 of 10,000 honest answers were accused. Inherited losses are now taken first, and handed on.
+- **A frame that is left out can go with the next run.** A reader takes a log for complete up to that run's start, so the mark came too late. It now gets an empty run first. And a count took the log for quiet across such runs, until they counted as packets that had passed.
 - **Every honest answer has a lost packet.** Not on a chain that watches one direction. [Q16](bugs/Q16-routed-link-forges-icmp.md) says what is told there.
 - **Only errors need an excuse.** A tenant also pings its router and knocks at its ports, and routers send advertisements. The old rule had covered those by covering all.
 

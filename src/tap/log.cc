@@ -73,7 +73,10 @@ void Log::close_with(const PackedPackets& packets) {
   const Nanos last = open_.last;
   open_.link_talk = std::exchange(link_talk_, 0);
   open_.headers = std::exchange(headers_, {});
-  if (marked_ && !packets.empty()) open_.marked = marked_->take_for(packets, first, last);
+  if (marked_) {
+    close_marks(first - kMicrosecond);
+    open_.marked = marked_->take_for(packets, first, last);
+  }
   summarize(packets);
   if (!aliases_.empty()) take_aliases(packets);
   if (routed_) open_.routed = routed_->take_for(packets);
@@ -92,7 +95,8 @@ void Log::store(const Run& run, Nanos first, Nanos last, const PackedPackets& pa
   const std::optional<Round>& round = run.manifest.round;
   const uint64_t blocks = round ? round->first_number + round->blocks.size() + round->pool.has_value()
                                 : start_at(open_run()).blocks;
-  const Nanos last_packet = std::max(quiet_since(open_run()), run.count > 0 ? last : kLongAgo);
+  const Nanos last_packet =
+      std::max(quiet_since(open_run()), run.count > 0 || !run.marked.empty() ? last : kLongAgo);
   Stored& kept = runs_.emplace_back();
   kept.last_packet = last_packet;
   kept.blocks = blocks;
@@ -124,9 +128,8 @@ void Log::summarize(const PackedPackets& packets) {
     if (key_.side == Side::kIn) open_.header = packets.shared_header();
     std::ranges::sort(open_.unentered);
     if (!open_.ties.empty()) open_.ties.rank(packets.digests());
-    open_.first = floor_to(open_.first, kMillisecond);
-    open_.last = ceil_to(open_.last, kMillisecond);
   }
+  round_times(open_);
 }
 
 Nanos Log::seal(Nanos through) {
@@ -137,14 +140,24 @@ Nanos Log::seal(Nanos through) {
   return marked_->oldest() == kForever ? complete : std::min(complete, marked_->oldest() - kMicrosecond);
 }
 
-// Frames that were left out get an empty run, if no packet has followed them. Every later packet is past
-// `through`.
+// Frames that were left out between runs get empty ones, since a reader takes a log for complete up to the
+// start of its next run. Every later packet is past `through`.
 void Log::close_marks(Nanos through) {
-  open_.marked = marked_->take_for({}, through, through);
-  if (open_.marked.empty()) return;
-  const Nanos time = std::ranges::max(open_.marked, {}, &Marked::time).time;
-  open_.first = open_.last = last_time_ = std::max({time, last_time_, start_at(open_run()).since});
-  close_with({});
+  while (marked_->oldest() <= through && marked_->oldest() < kForever) {
+    const Nanos first = std::max(marked_->oldest(), start_at(open_run()).since);
+    Run run{.first = first, .last = first};
+    run.marked = marked_->take_for({}, through, std::min(through, first + kMaxRunTime));
+    if (run.marked.empty()) return;
+    const Nanos last = run.last = std::max(first, std::ranges::max(run.marked, {}, &Marked::time).time);
+    round_times(run);
+    store(run, first, last, {}, 0);
+  }
+}
+
+void Log::round_times(Run& run) const {
+  if (owner_.role() != Role::kWitness) return;
+  run.first = floor_to(run.first, kMillisecond);
+  run.last = ceil_to(run.last, kMillisecond);
 }
 
 void Log::set_instances_version(uint32_t version) {

@@ -172,6 +172,7 @@ class alignas(kCacheLine) Log {
   static std::vector<Sum> shares(const Stored& run);
   void begin_run(Nanos time);
   void close_marks(Nanos through);
+  void round_times(Run& run) const;
   void close_with(const PackedPackets& packets);
   void summarize(const PackedPackets& packets);
   void take_aliases(const PackedPackets& packets);

@@ -28,6 +28,11 @@ class Receivers {
     return std::ranges::find(by_stage_[back][stage], to) != by_stage_[back][stage].end();
   }
 
+  bool is_behind_exit(const MacAddress& to) const {
+    const int exit = static_cast<int>(by_stage_[0].size()) - 1;
+    return takes(exit, false, to) || takes(exit, true, to);
+  }
+
   // A bit for each stage that may take it. Any address that no point has may be a port's.
   uint32_t takers(const MacAddress& to) const;
 

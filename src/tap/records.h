@@ -182,7 +182,7 @@ struct Run {
   Ties ties;                         // Witness only.
   std::vector<Alias> aliases;        // Not a tagger's. By rising `packet`.
   std::vector<RoutedHeader> routed;  // Likewise, by rising `plain`.
-  std::vector<Marked> marked;        // Its own frames, and any that were left out before its end.
+  std::vector<Marked> marked;        // Its own frames, and any that were left out in its time.
   std::vector<Header> headers;       // Some of its own packets' and of the next run's: tap/header_book.h.
   Manifest manifest;                 // Tagger only.
   std::vector<Sighting> sightings;   // Exit only.

@@ -54,6 +54,8 @@ MarkedFrames::MarkedFrames(const pb::Chain& chain, size_t most_bytes)
 }
 
 bool MarkedFrames::add(decide::Source source, const tap::Marked& frame, Bounds time) {
+  if (frame.kind == kElsewhere && (frame.own.about >> links_.back().stage & 1) != 0)
+    to_exit_.add(time.lo, time.hi + kSecond);
   if (bytes() - answers_.bytes() < most_bytes_ / 2) {
     queues_[source].frames.push_back({frame, time});
     ++queued_;
@@ -203,6 +205,19 @@ Excuse MarkedFrames::for_unmarked(Packet& packet, int hop, const decide::Seen& e
   return {};
 }
 
+// Its mark may have been lost. Where guests have lately sent to each other, they did so while their tap was
+// blind.
+Excuse MarkedFrames::for_unknown(const decide::Seen& exit) {
+  const bool is_usual =
+      exit.source.point + 1U == 2 * links_.size() && to_exit_.overlap(exit.lo - kMemory, exit.hi + kMemory);
+  const Nanos sent = exit.lo - decide::kOvertakenLimit;
+  if (is_usual && (sent <= unread_until_ || unlogged_.take({sent, exit.hi})))
+    return excuse_of(Excuse::kLabelled, {});
+  if (unlisted_ == 0) return {};
+  --unlisted_;
+  return excuse_of(Excuse::kLabelled, {});
+}
+
 Excuse MarkedFrames::await(const Answers::Answer& answer) {
   answers_.add(answer);
   return excuse_of(Excuse::kDoubted, answer.seen.source, Reason::kUncheckedChange);
@@ -212,11 +227,7 @@ Excuse MarkedFrames::for_extra(int hop, const decide::Seen& exit, uint64_t diges
   if (empty() || hop % 2 == 1) return {};
   catch_up(now);
   const auto found = packets_.find(digest);
-  if (found == packets_.end()) {
-    if (unlisted_ == 0) return {};
-    --unlisted_;
-    return excuse_of(Excuse::kLabelled, {});
-  }
+  if (found == packets_.end()) return for_unknown(exit);
   Packet& packet = *found->second;
   const auto own = std::ranges::find(packet.passes, exit.source, &Passes::source);
   if (own == packet.passes.end()) return for_unmarked(packet, hop, exit, digest);
@@ -298,6 +309,7 @@ std::vector<decide::Finding> MarkedFrames::advance(Nanos now) {
   if (packets_.empty()) packets_ = {};
   if (now > unlisted_until_) unlisted_ = 0;
   unlogged_.forget_before(now - kMemory);
+  to_exit_.forget_before(now - 2 * kMemory);
 
   std::map<std::pair<decide::Source, bool>, size_t> counted;
   for (const Answers::Answer& answer : answers_.take_unanswered(now)) {

@@ -8,6 +8,7 @@
 #include "decide/excuse.h"
 #include "tap/marked.h"
 #include "verify/recover/answers.h"
+#include "verify/spells.h"
 
 namespace cw::recover {
 
@@ -30,6 +31,8 @@ class MarkedFrames {
 
   // No extra packet from before this will be asked about.
   void begin(Nanos time) { asked_from_ = time; }
+  // A replay does not read a tagger's runs from before this.
+  void add_unread(Nanos until) { unread_until_ = std::max(unread_until_, until); }
 
   // A source's frames come in their order. Returns false if there is no room for it.
   bool add(decide::Source source, const tap::Marked& frame, Bounds time);
@@ -57,7 +60,7 @@ class MarkedFrames {
 
   uint32_t take_link_talk() { return std::exchange(link_talk_, 0); }  // What was free.
 
-  bool empty() const { return packets_.empty() && queued_ == 0 && unlisted_ == 0; }
+  bool empty() const { return packets_.empty() && queued_ == 0 && unlisted_ == 0 && to_exit_.empty(); }
   size_t bytes() const {
     return packets_.size() * kBytesAPacket + queued_ * sizeof(Queued) + answers_.bytes();
   }
@@ -121,6 +124,7 @@ class MarkedFrames {
   static decide::Excuse for_copy(Packet& packet, const decide::Seen& exit);
   static decide::Excuse for_switchs(Packet& packet, const decide::Seen& exit);
   decide::Excuse for_unmarked(Packet& packet, int hop, const decide::Seen& exit, uint64_t digest);
+  decide::Excuse for_unknown(const decide::Seen& exit);
   decide::Excuse await(const Answers::Answer& answer);
 
   size_t most_bytes_;
@@ -137,6 +141,8 @@ class MarkedFrames {
   std::deque<std::pair<Nanos, uint64_t>> expiry_;                         // Roughly in order.
   uint64_t unlisted_ = 0;  // Frames that were sent elsewhere while there was no room, until then.
   Nanos unlisted_until_ = kLongAgo;
+  verify::Spells to_exit_;  // When senders addressed frames past their next stage to the exit.
+  Nanos unread_until_ = kLongAgo;
   Troubles unlogged_;
   Answers answers_;
   uint32_t link_talk_ = 0;

@@ -1,5 +1,7 @@
 // How a Recovery tells its MarkedFrames what the taps have marked, and what they may have missed, and how it
 // answers the core from those and its PortDoubts.
+#include <ranges>
+
 #include "tap/marking.h"
 #include "verify/recover/recovery.h"
 
@@ -52,6 +54,9 @@ void Recovery::lose_unnamed(int hop, const decide::Seen& entries, uint32_t packe
 void Recovery::begin_marks(decide::Core& core) {
   core.set_excuses(this);
   marked_.begin(core.now() - 2 * tap::kMaxRunTime - seam_error_);
+  for (const Source& tagger : sources_ | std::views::take(taggers())) {
+    if (!tagger.log.lives().empty()) marked_.add_unread(tagger.log.lives().front().since_at_most());
+  }
   const Nanos troubled_until = core.troubled_until();
   if (troubled_until >= core.now()) marked_.add_stall({kLongAgo, std::min(troubled_until, core.now())});
 }

@@ -220,6 +220,54 @@ TEST(Addresses, N4250_AFrameForAnotherGuestsPortNamesItsSender) {
   EXPECT_THAT(chain.blame(), ElementsAre("inject dpi>exit or tagger (minor)"));
 }
 
+// The sender's log then has runs that only mark such frames, alone and between those that carry a MAC.
+TEST(Addresses, Q29_SoDoesOneOnAChainThatHasFewOtherPackets) {
+  for (const auto& [sender, name] : {std::pair<size_t, std::string>{0, "tagger"}, {2, "firewall"}}) {
+    for (const std::string_view fault : {"none", "count", "new owners"}) {
+      const bool is_counted = fault == "count";
+      Ports chain;
+      chain.odd = [&](size_t hop, const Datagram& datagram) {
+        if (hop == PlayedChain::kFirewall) chain.deliver(hop, Ports::to_guest(datagram));
+        if (hop == sender) chain.deliver(PlayedChain::kLastLink, datagram);
+        return hop == sender || hop == PlayedChain::kFirewall;
+      };
+      chain.began = chain.tap(0).steady_wall();
+      uint32_t sent = 0;
+      const auto send_odd = [&] {
+        const Datagram datagram = PlayedChain::packet(++sent, kOddPort);
+        chain.send(sender == 0 ? Ports::to_guest(datagram) : to_router(datagram));
+      };
+      chain.every(100 * kMillisecond, 20 * kSecond, send_odd);
+      chain.world.run_for(6 * kSecond);
+      if (is_counted)
+        chain.verifier->after(0, [&] { chain.verifier->program<SimVerifier>()->service.give_up_backlog(1); });
+      if (fault == "new owners")
+        chain.every(1700 * kMillisecond, 12 * kSecond, [&] { chain.verifier->restart(); });
+      for (int burst = 0; burst < 20; ++burst) {
+        chain.send([&](uint32_t) { return to_router(PlayedChain::packet(++sent)); }, kMillisecond,
+                   100 * kMillisecond);
+        chain.world.run_for(600 * kMillisecond);
+      }
+      EXPECT_THAT(chain.blame(), testing::Each(testing::EndsWith("(minor)"))) << name << fault;
+      if (fault != "none") continue;
+      EXPECT_THAT(chain.findings(), ElementsAre(Pair("inject dpi>exit", 200))) << name;
+      EXPECT_TRUE(sender != 0 || chain.doubts().size() == 1) << "only the misaddressed frames";
+    }
+  }
+}
+
+TEST(Addresses, Q29_ARoutedLinkWhoseRouterIsAlsoBehindTheExitEarnsNoLabel) {
+  Routers chain([](pb::Chain& settings) { settings.mutable_functions(0)->set_routed(true); });
+  chain.play = [&, routers = chain.play](size_t hop, const Datagram& datagram) {
+    if (hop != 0 || !is_odd(datagram)) return routers(hop, datagram);
+    chain.deliver(PlayedChain::kLastLink, datagram);
+    return true;
+  };
+  chain.run(to_last_host);
+  EXPECT_THAT(chain.blame(), testing::AllOf(testing::Not(IsEmpty()),
+                                            testing::Each(testing::Not(testing::EndsWith("(minor)")))));
+}
+
 // Two segments may have routers of one address, as with VRRP.
 TEST(Addresses, N4720_AFirewallWithALaterStagesAddressIsNotTakenForABridge) {
   Routers chain(
