@@ -41,3 +41,6 @@ In each the lapse is what it was before: the whole tap's, with its count.
 ## Costs
 
 A chain with no set of ports pays one test of a pointer for each packet. One with a set pays a comparison, and a look-up in a small table when the header changes. Each header in use adds 19 bytes to each tap's log every 3 s.
+That was not timed.
+
+One run of `bench cloud` for 90 s, on four crowded cores, told all 395 deeds beside 180 changes of ports, with no wrong verdict. Its timely coverage was 98.2%, and `status` once called the verifier late, in the reload.

@@ -13,3 +13,5 @@ a routed link, a count, and the first 3 s of a new owner. There nothing says who
 **Measured.** With a machine that speaks before its taps attach every 2 s, 0.7.0 told 21 of 80 deeds against a neighbour, accused the link of 96 drops, and left 2,854 of the neighbour's packets unknown. Now all 80 are told, nothing else, and none is unknown.
 
 **Test.** `PortDoubts.N5303_*`, `PortsTest.N5303_*`, `KeeperTest.N5303_*`, and `tests/bugs/cloud/hasty_guests_hide_deeds.py`.
+The script has no mark. At a load of about 150, 10 of 20 runs left steady packets unknown, though none accused falsely, and 2 failed to set up. It pauses the taps while it makes a device, and did not then print for how long.
+We take those pauses to have outlasted the chain's patience with an instance: two runs with one forced pause of 2.3 s gave the same picture. All 29 later runs that set up had pauses of at most 1.6 s, and passed.

@@ -10,3 +10,4 @@ Class: CLEAN
 **Fix.** It is still blind, and `status` says so until its row is deleted. But [its lapse is its own](../port-doubts.md).
 
 **Test.** `PortsTest.N5303_EachOfAPortsLapsesNamesItsGuest`, `PortDoubts.N5303_*`, and `tests/bugs/cloud/strangers_veth_hides_a_chains_drops.py`.
+The script has no mark, since it was not run 20 times under load.

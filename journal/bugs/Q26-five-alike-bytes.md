@@ -15,3 +15,4 @@ The same check guards a tap device that is known only by `--host-mac`, against a
 **Cost.** One comparison of six bytes for each frame at a port.
 
 **Test.** `SendingPortTest.Q26_*`, `PortsTest.Q26_*`, and `tests/bugs/cloud/five_alike_bytes_show_a_stranger.py`, to which we added the multicasts.
+The script has no mark, since it was not run 20 times under load.

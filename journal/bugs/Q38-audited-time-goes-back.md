@@ -3,7 +3,7 @@
 Status: fixed
 Class: WRONG
 
-**Found by.** A model that [tested the keeper](../trying-parking-and-the-keeper.md), in 3 of 251 seeds. Once the test looked for it, the time went back in 12 of 64 seeds, by up to 420 ms. Most seeds also had a lapse that began before a time that had been given out.
+**Found by.** A model that [tested the keeper](../trying-parking-and-the-keeper.md), in 3 of 251 seeds. Once the test looked for it, the time went back 12 times in 64 seeds, by up to 420 ms. Most seeds also had a lapse that began before a time that had been given out.
 
 **Causes.**
 

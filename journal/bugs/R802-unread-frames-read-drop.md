@@ -16,3 +16,4 @@ We first meant to give the whole side a doubt, as the reviewer proposed. But lib
 
 **Test.** `PortsTest.R802_*`, `KeeperTest.R802_*`, and `tests/bugs/cloud/booting_guests_packets_read_drop.py`.
 The first replaces `FramesThatWaitedForANewGuestAreALapseWhenItReadsThem`, which asserted the bug. `KeeperTest.N5304_*` asked for no lapse at all, and now allows this one.
+The script has no mark, since it was not run 20 times under load.

@@ -14,3 +14,4 @@ Linux's news of that has the counts of that very moment, however late the tap re
 We first meant to read the counts as the last row lets the device go, as the tester proposed. But a stranger with no row may use it in between.
 
 **Test.** `PortsTest.V404_*`, and `tests/bugs/cloud/reused_tap_device_hides_deeds.py`, which now tells 80 of 80.
+The script has no mark, since it was not run 20 times under load.

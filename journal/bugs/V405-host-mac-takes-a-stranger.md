@@ -13,3 +13,4 @@ The first tenant read a stranger's addresses and ports in 1,000 `drop` findings.
 **Cost.** A row for a veth whose other end is not the guest's own needs that end's address as another `--mac`, and a tap device with udev's address needs one of its own. Interfaces that are watched at the upgrade stay so.
 
 **Test.** `PortsTest.V405_*`, and `tests/bugs/cloud/host_mac_gives_a_port_to_a_stranger.py`. `PortsTest.N4601_NoGuestCanShowAHostEndsAddress` took a veth whose other end was a stranger's, and now needs both ends.
+The script has no mark, since it was not run 20 times under load.

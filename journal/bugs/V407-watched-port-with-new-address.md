@@ -18,3 +18,4 @@ To follow the new address instead would let a guest take a neighbour's, and have
 A receiver that listens to an address and never shows it gets frames unseen. That is the [stated cost](../senders-addresses.md#costs) of leaving out frames for nobody, and is no change of address that a host can see.
 
 **Test.** `PortsTest.V407_*`, `SendingPortTest.V407_*`, `PortDoubts.V407_*`, and `tests/bugs/cloud/watched_port_with_new_address_is_not.py`.
+The script has no mark, since it was not run 20 times under load.

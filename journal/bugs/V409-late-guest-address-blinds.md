@@ -10,3 +10,4 @@ Class: CAUTIOUS
 **Fix.** A point that is blind because of an interface looks at it again each second.
 
 **Test.** `PortsTest.V409_*`, and `tests/bugs/cloud/late_guest_address_blinds_for_good.py`.
+The script has no mark, since it was not run 20 times under load.

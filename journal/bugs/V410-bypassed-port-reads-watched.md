@@ -10,3 +10,4 @@ Class: WRONG
 **Fix.** They are kept by interface, and that port is `blind` for as long as `status` says so. So is every port whose row the cluster has yet to confirm.
 
 **Test.** `PortsTest.V410_*`, and `tests/bugs/cloud/bypassed_port_reads_watched.py`.
+The script has no mark, since it was not run 20 times under load.

@@ -10,3 +10,4 @@ Class: WRONG
 **Fix.** It passes on if they share any of the guest's addresses. If a row goes while its interface has another name, the next row of that name searches all interfaces once, and so does each row of a chain that comes back to the server. Such a port is `blind`, and says why.
 
 **Test.** `PortsTest.V412_*`, and `tests/bugs/cloud/renamed_port_reads_absent.py`.
+The script has no mark, since it was not run 20 times under load.

@@ -26,6 +26,7 @@ def forge():
 
 def live(cloud, number):
     cloud.put(f"machine-{number}", "s2", "tap1", number)
+    began = time.monotonic()
     if not CONTROL:
         cloud.send_signal("s2", signal.SIGSTOP)
     machine = Tap("s2", "tap1", number, persist=number % 4 < 2, bridge=False)
@@ -38,12 +39,14 @@ def live(cloud, number):
         machine.send(b"number %d" % serial, to=7, ident=serial)
         if serial == 10:
             cloud.send_signal("s2", signal.SIGCONT)
+            paused = time.monotonic() - began
     cloud.port("wait", f"machine-{number}", "s2")
     time.sleep(0.1)
     assert len(machine.read()) >= 100, "a machine missed answers"
     machine.close()
     sh("ip link set tap1 down nomaster" if number % 4 == 0 else "ip link delete tap1", "s2", check=False)
     cloud.port("delete", f"machine-{number}", "s2")
+    return paused
 
 
 def job(cloud):
@@ -57,8 +60,7 @@ def job(cloud):
     jobs = [Job("out0", stream, address(10), 200, SECONDS + 2)]
     time.sleep(2)
     jobs += [Job("s2", forge), Job("out0", stream, address(10), DEEDS / SECONDS, SECONDS, 6000)]
-    for number in paced(0.5, SECONDS):
-        live(cloud, 20 + number)
+    longest = max(live(cloud, 20 + number) for number in paced(0.5, SECONDS))
     for each in jobs:
         each.result()
     verdicts = cloud.verdicts()
@@ -68,7 +70,8 @@ def job(cloud):
     assert steady, "the steady connection had no flow of its own"
     unknown = sum(each["packets"] for each in steady if each.get("contents") == "unknown")
     is_right = told == [DEEDS, DEEDS] and sum(found.values()) == 2 * DEEDS and unknown == 0
-    return not is_right, f"findings {found}; {unknown} steady packets are of unknown contents; {tally(verdicts)}"
+    seen = f"the longest pause was {longest:.1f} s; {unknown} steady packets are of unknown contents"
+    return not is_right, f"{seen}; findings {found}; {tally(verdicts)}"
 
 
 main(job)

@@ -4,6 +4,9 @@
 new bundle at the address that they had.
 """
 
+# Fixed: V504
+# Needs: cores
+
 import shutil
 import signal
 import time

@@ -4,6 +4,9 @@
 The first tenant must not be shown the second one's connections. With --control nothing is paused.
 """
 
+# Fixed: V406
+# Needs: cores
+
 import json
 import signal
 import time
