@@ -15,7 +15,7 @@ Only the last was built. The finding is still told, and its block is still `tamp
 a connection that also lost packets elsewhere gets no label. A pool's block now counts its connections' packets, on such chains only. A drop waits until its block is closed and decided.
 Such a wait would have held up all earlier rounds, as other loose findings do, so it holds only its own. The claim is in the checkpoint and the result is not, so a new owner checks again. Any path that cannot check drops the label.
 
-**Copies.** The core knows that an extra packet is a replay only within one tick, and not by which instance. Exits log every digest anyway, so `ExitCopies` pairs them outside the core. One pair labels one finding, of the same digest, instance and time ([N5305](bugs/N5305-copies-lose-their-label-at-a-move.md)).
+**Copies.** [Since 0.8.0](migrations-copies.md) they are labelled before they are findings. As first built: the core knows that an extra packet is a replay only within one tick, and not by which instance. Exits log every digest anyway, so `ExitCopies` pairs them outside the core. One pair labels one finding, of the same digest, instance and time ([N5305](bugs/N5305-copies-lose-their-label-at-a-move.md)).
 A link that forges a packet to both hosts has two findings and one label.
 
 **What it costs.** A switch that blocks a whole connection, or all of them, in bad faith raises only a minor incident. So does one that aims at a connection with one packet a block. That is why no link is switched by default.

@@ -254,6 +254,13 @@ void NetworkRig::follow_last_deed() {
   send(make_flight(offer_of_deed(deeds_.size(), deeds_.back().back)));
 }
 
+void NetworkRig::send_heartbeat() {
+  if (!heartbeat_)
+    heartbeat_ =
+        make_flight({.src = 0xc6130004, .dest = 0xc6130002, .src_port = 7, .dest_port = 7, .size = 90});
+  send(*heartbeat_);
+}
+
 void NetworkRig::answer_from(int stage) {
   Flight flight =
       make_flight({.src = 0xc6130003, .dest = 0xc6130002, .src_port = 9, .dest_port = 9, .size = 90});
@@ -323,7 +330,9 @@ void NetworkRig::cross_link(int stage, int from, Flight flight) {
   const Nanos delay = link.arrival(world_.now()) - world_.now();
   if (is_copying_ && stage == last_stage() && flight.deed == nullptr) {
     ++copies_;
-    world_.after(delay + copy_lags_, [=, this] { arrive(stage, 1 - to, flight); });
+    Flight copy = flight;
+    for (int router = 0; router < copys_routers_; ++router) route(copy.datagram, 0xfd);
+    world_.after(delay + copy_lags_, [=, this] { arrive(stage, 1 - to, copy); });
   }
   world_.after(delay,
                [=, this, flight = std::move(flight)]() mutable { arrive(stage, to, std::move(flight)); });

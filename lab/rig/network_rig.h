@@ -75,6 +75,10 @@ class NetworkRig {
     copy_lags_ = copy_lags;
   }
 
+  // Such a copy passes so many more routers than its packet.
+  void lengthen_copies_way(int routers) { copys_routers_ = routers; }
+  void send_heartbeat();  // Each has the same bytes.
+
   // The stage's packets go to these instances from now on.
   void steer(int stage, std::vector<int> instances) { stages_[stage].steered = std::move(instances); }
 
@@ -153,10 +157,12 @@ class NetworkRig {
   Nanos wall_offset_ = 0;  // From the world's time.
   Nanos back_delay_ = 0;
   Nanos copy_lags_ = 0;
+  int copys_routers_ = 0;
   Nanos mix_start_ = 0;
   uint32_t serial_ = 0;
   uint64_t sent_ = 0;
   bool is_copying_ = false;
+  std::optional<Flight> heartbeat_;
   uint64_t copies_ = 0;
 };
 

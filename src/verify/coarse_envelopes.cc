@@ -1,6 +1,7 @@
 #include "verify/coarse_envelopes.h"
 
 #include "base/bit_field.h"
+#include "verify/recover/shape.h"
 
 namespace cw::verify {
 namespace {
@@ -41,8 +42,7 @@ EnvelopeRule::EnvelopeRule(const decide::Hop& hop, bool has_two_headers)
     : is_function_(hop.kind == decide::Hop::kFunction), rules_(hop.rules) {
   if (is_function_) return;
   if (rules_.may_mark != 0) unmarked_ = hop.unmarked;
-  in_name_ = rules_.envelope & ~rules_.may_lower;
-  if (rules_.ttl_fall != 0) in_name_ &= ~(kTtlMask | (has_two_headers ? kHeaderMask : 0));
+  in_name_ = recover::kept_by(rules_, has_two_headers);
 }
 
 uint64_t EnvelopeRule::in_instance(uint64_t name, uint8_t instance) {

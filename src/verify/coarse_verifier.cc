@@ -39,15 +39,6 @@ constexpr Nanos kRunUp = 500 * kMillisecond;
 constexpr Nanos kPositionGrain =
     50 * kMillisecond;  // Or from so much earlier, since not every run's place is kept.
 
-bool has_two_headers(const tap::Steering* steering, size_t hops) {
-  for (int step = 1; steering != nullptr && step <= recover::step_of(hops); ++step) {
-    for (int marks = 0; marks < 2 * kBackMark; ++marks) {
-      if (steering->is_routed_for_some(step, marks)) return true;
-    }
-  }
-  return false;
-}
-
 }  // namespace
 
 bool CoarseVerifier::can_follow(const recover::Span& span, const Checkpoint& saved) {
@@ -63,6 +54,7 @@ CoarseVerifier::CoarseVerifier(const recover::Span& span, const Checkpoint& save
       steering_(tap::Steering::of(span.chain())),
       keys_(span),
       marked_(span.chain(), std::max(bytes / 4, kLeastForMarks)),
+      exit_copies_(span.chain(), std::max(bytes / 4, kLeastForMarks)),
       follows_count_(!saved.counted.empty()) {
   for (const recover::Change& change : span.changes()) {
     grants_.add(change);
@@ -99,13 +91,13 @@ void CoarseVerifier::add_hops(const recover::Span& span, size_t bytes, size_t fi
     const size_t drops = count(&decide::Rules::may_drop);
     const size_t sends = count(&decide::Rules::may_send);
     const auto later = std::ranges::count_if(shape_ | std::views::drop(index + 1), lowers_ttl);
-    Hop& hop =
-        hops_.emplace_back(Hop{.envelopes = {shaped, has_two_headers(steering_.get(), shape_.size())},
-                               .kept = hold_ + kWidestTime + (drops > 0 ? kLateLimit : 0),
-                               .recuts = count(&decide::Rules::recuts) > 0,
-                               .rewrites = count(&decide::Rules::rewrites) > 0,
-                               .has_other_permissions = drops % shapes.size() + sends % shapes.size() > 0,
-                               .low_ttl = static_cast<uint8_t>(1 + kMostRouters * later)});
+    Hop& hop = hops_.emplace_back(
+        Hop{.envelopes = {shaped, recover::has_two_headers(steering_.get(), shape_.size())},
+            .kept = hold_ + kWidestTime + (drops > 0 ? kLateLimit : 0),
+            .recuts = count(&decide::Rules::recuts) > 0,
+            .rewrites = count(&decide::Rules::rewrites) > 0,
+            .has_other_permissions = drops % shapes.size() + sends % shapes.size() > 0,
+            .low_ttl = static_cast<uint8_t>(1 + kMostRouters * later)});
     Transit::Rules rules{hold_ + kWidestTime,    hop.kept,    drops == shapes.size(),
                          sends == shapes.size(), most_inside, drops > 0};
     rules.filter_bytes = filter_bytes / shape_.size();

@@ -13,6 +13,7 @@
 #include "verify/layout.h"
 #include "verify/limits.h"
 #include "verify/missing_packets.h"
+#include "verify/recover/exit_copies.h"
 #include "verify/recover/gaps.h"
 #include "verify/recover/grants.h"
 #include "verify/recover/marked_frames.h"
@@ -215,7 +216,10 @@ class CoarseVerifier {
 
   // coarse_verifier_marks.cc has these.
   void add_marks(const Source& source, tap::Tally& tally, Nanos offset, Nanos error);
-  std::optional<uint8_t> note_of_extra(const Source& source, Time time, uint64_t name);
+  void note_copies(const Source& exit, const Stretch& stretch);
+  bool take_copy(const Source& exit, const Stretch& stretch, size_t place);
+  std::optional<uint8_t> note_of_extra(const Source& source, Time time, uint64_t name, bool is_copy);
+  static bool are_copies(const Deeds& deeds);
   bool weigh_marks(size_t index, Deeds& deeds);
   void tell_unanswered();
 
@@ -232,6 +236,7 @@ class CoarseVerifier {
   CoarseKeys keys_;
   recover::Grants grants_;
   recover::MarkedFrames marked_;
+  recover::ExitCopies exit_copies_;
   Nanos hold_ = 0;
   std::vector<Source> sources_;
   std::vector<Hop> hops_;

@@ -11,7 +11,8 @@ using Loss = recover::MarkedFrames::Loss;
 constexpr int kLossAt = std::countr_zero(unsigned{2 * kBackMark});
 constexpr uint8_t kUnlisted = 7;  // There was no room for its mark.
 constexpr uint8_t kHasLabel = 6;
-static_assert(kLossAt == 5 && static_cast<uint8_t>(Loss::kTalk) < kHasLabel);
+constexpr uint8_t kCopied = 5;  // Another instance of the exit has had it.
+static_assert(kLossAt == 5 && static_cast<uint8_t>(Loss::kTalk) < kCopied);
 
 }  // namespace
 
@@ -33,10 +34,36 @@ void CoarseVerifier::add_marks(const Source& source, tap::Tally& tally, Nanos of
   }
 }
 
-std::optional<uint8_t> CoarseVerifier::note_of_extra(const Source& source, Time time, uint64_t name) {
+void CoarseVerifier::note_copies(const Source& exit, const Stretch& stretch) {
+  for (const Tallied* packets : {&stretch.own.packets, &stretch.former.packets}) {
+    for (auto name = packets->names.begin(); const tap::Tally::Alike& alike : packets->envelopes) {
+      for (const auto end = name + alike.packets; name != end; ++name) {
+        exit_copies_.add(exit.id.instance, {*name & kDigestMask, alike.envelope, alike.health},
+                         {stretch.time.lo, stretch.time.hi});
+      }
+    }
+  }
+}
+
+// It is used up under both keys.
+bool CoarseVerifier::take_copy(const Source& exit, const Stretch& stretch, size_t place) {
+  const Digest own = stretch.own.packets.names[place] & kDigestMask;
+  bool is_copy = exit_copies_.take(own, now_);
+  if (stretch.former.key != 0)
+    is_copy |= exit_copies_.take(stretch.former.packets.names[place] & kDigestMask, now_);
+  return is_copy && !marked_.allows_copies(exit.id, own, now_);
+}
+
+bool CoarseVerifier::are_copies(const Deeds& deeds) {
+  return deeds.kind == Kind::kInject && deeds.note >> kLossAt == kCopied;
+}
+
+std::optional<uint8_t> CoarseVerifier::note_of_extra(const Source& source, Time time, uint64_t name,
+                                                     bool is_copy) {
   const auto note = static_cast<uint8_t>(name >> decide::Transit::kNoteAt);
   const int hop = source.id.point - 1;
   if (note >> kLossAt != 0 && !Layout::is_function(hop) && time.lo <= unlisted_until_) return std::nullopt;
+  if (is_copy) return (note & (2 * kBackMark - 1)) | kCopied << kLossAt;
   const Excuse excuse = marked_.for_extra(hop, {source.id, 0, time.lo, time.hi}, name & kDigestMask, now_);
   if (excuse.kind == Excuse::kFree || excuse.kind == Excuse::kDoubted) return std::nullopt;
   return (note & (2 * kBackMark - 1)) | (excuse.kind == Excuse::kNone ? 0 : kHasLabel << kLossAt);
@@ -45,7 +72,7 @@ std::optional<uint8_t> CoarseVerifier::note_of_extra(const Source& source, Time 
 // Takes off the drops that marks excuse. Returns whether the rest have a label.
 bool CoarseVerifier::weigh_marks(size_t index, Deeds& deeds) {
   const uint8_t mark = deeds.note >> kLossAt;
-  if (deeds.kind != Kind::kDrop) return deeds.kind == Kind::kInject && mark == kHasLabel;
+  if (deeds.kind != Kind::kDrop) return deeds.kind == Kind::kInject && (mark == kHasLabel || mark == kCopied);
   if (!Layout::is_function(index))
     deeds.packets -= marked_.answers().lose_any({deeds.time.lo, deeds.time.hi}, deeds.packets);
   const Excuse excuse =

@@ -10,6 +10,7 @@ using decide::Transit;
 size_t CoarseVerifier::step() {
   change_keys();
   now_ += kCountEvery;
+  exit_copies_.advance(now_);
   for (size_t index = 0; index < hops_.size(); ++index) {
     if (hops_[index].transit) hops_[index].transit->advance(now_, deeds_);
     weigh(index);
@@ -155,8 +156,11 @@ void CoarseVerifier::leave(const Source& source, const Stretch& stretch) {
       });
   entered_.resize(has_low_ttl ? named.packets.names.size() : 0);
   Transit::Packets exits = hop.envelopes.read(named.packets, named.routed, source.id, room_[0]);
+  const bool may_have_copies = source.id.point == layout_.exit() && exit_copies_.is_wanted();
+  if (may_have_copies) note_copies(source, stretch);
   exits.note_of_extra = [&](size_t each) {
-    return note_of_extra(source, stretch.time, named.packets.names[each]);
+    return note_of_extra(source, stretch.time, named.packets.names[each],
+                         may_have_copies && take_copy(source, stretch, each));
   };
   hop.transit->leave(exits, stretch.time, may_be_unlogged || may_be_old, deeds_, former, entered_);
   weigh(index);
@@ -223,12 +227,13 @@ void CoarseVerifier::weigh(size_t index) {
       }
       return congested;
     };
+    const bool may_be_unlogged = !are_copies(deeds);
     const bool is_labelled = weigh_marks(index, deeds);
     if (deeds.packets == 0) continue;
     deeds.note &= sources_.front().wanted.marks;
     if (deeds.kind == Kind::kInject && !deeds.are_unentered) take(hop.old_packets);
     if (deeds.kind != Kind::kDrop) take(hop.told_injections);
-    if (deeds.kind == Kind::kInject) take(hop.injections);
+    if (deeds.kind == Kind::kInject && may_be_unlogged) take(hop.injections);
     const int64_t congested = deeds.kind == Kind::kDrop ? take(hop.drops) : 0;
     if (deeds.packets == 0) continue;
     const Allowances& spent = deeds.kind == Kind::kDrop ? hop.drops : hop.injections;
@@ -240,7 +245,7 @@ void CoarseVerifier::weigh(size_t index) {
 
 size_t CoarseVerifier::bytes_held() const {
   constexpr size_t kWaitingNameBytes = 2 * sizeof(uint64_t);  // With its state.
-  size_t bytes = marked_.bytes();
+  size_t bytes = marked_.bytes() + exit_copies_.bytes();
   for (const Source& source : sources_) bytes += source.names_waiting * kWaitingNameBytes;
   for (const Hop& hop : hops_) bytes += hop.transit ? hop.transit->bytes() : 0;
   return bytes;

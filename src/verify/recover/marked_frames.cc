@@ -271,6 +271,12 @@ const MarkedFrames::Passes* MarkedFrames::passes_at(decide::Source source, uint6
   return at != found->second->passes.end() ? &*at : nullptr;
 }
 
+bool MarkedFrames::allows_copies(decide::Source exit, uint64_t digest, Nanos now) {
+  catch_up(now);
+  const Passes* own = passes_at(exit, digest);
+  return own != nullptr && (own->kind == kGroup || own->kind == kElsewhere || own->kind == kTalk);
+}
+
 bool MarkedFrames::would_excuse(int hop, decide::Source entry, uint64_t digest) const {
   const Passes* own = passes_at(entry, digest);
   return own != nullptr && for_loss(hop, entry, loss_of(own->kind)).kind != Excuse::kNone;

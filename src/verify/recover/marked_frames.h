@@ -50,6 +50,8 @@ class MarkedFrames {
   decide::Excuse for_missing(int hop, const decide::Seen& entry, uint64_t digest, Nanos now);
   bool would_excuse(int hop, decide::Source entry, uint64_t digest) const;
   void lose_unnamed(int hop, const decide::Seen& entries, uint32_t packets);
+  // Whether the packet bears a mark there that has a rule of its own for copies.
+  bool allows_copies(decide::Source exit, uint64_t digest, Nanos now);
   // for_missing() in two steps, for a count, which has no names of what is missing.
   decide::Excuse for_loss(int hop, decide::Source entry, Loss loss) const;
   Answers& answers() { return answers_; }

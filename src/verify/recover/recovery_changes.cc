@@ -109,7 +109,6 @@ void Recovery::rename(const Renamer::Keys& keys, decide::Core& core) {
     if (renamer_.next_key() == renamer_.key()) held.shed(0);
     holds_unnamed[hop] = held.any_until;
   }
-  exit_copies_.rename([this](Digest digest) { return renamer_.next_digest(digest); });
   const Nanos unnamed_until = renamer_.finish(core, keys);
   const Nanos now = std::max(core.now(), through());
   const bool may_be_inside = now < unnamed_until + kSeam && !core.has_drained(unnamed_until);

@@ -53,7 +53,7 @@ void Recovery::give_run(Source& source, Rebuilder::Result result, decide::Core& 
   if (!briefs) sight(source, result);
   for (decide::Sighting& sighting : packets_.sightings) sighting.sent_by = sent_by(source, sighting.hi);
   if (result != Rebuilder::Result::kLost && run.summary.count > 0) name_for_core(source, bounds);
-  if (result != Rebuilder::Result::kLost && point == sources_.back().id.point) note_copies(source, core);
+  if (result != Rebuilder::Result::kLost && point == sources_.back().id.point) note_copies(source);
   if (is_new && run.summary.link_talk > 0) link_talk_.push_back({bounds.lo, run.summary.link_talk});
   if (is_new && source.function >= 0 && point % 2 == 0) excuse_unheard_of(source, bounds);
   if (result == Rebuilder::Result::kLost && is_new) lose_run(source, bounds);
@@ -256,20 +256,6 @@ void Recovery::name_for_core(Source& source, Bounds bounds) {
     packets_.sightings[index].has_family = gives_families;
   }
   if (steering_ && !run.summary.routed.empty()) give_routed(source, keys.own);
-}
-
-// A replay reaches back past every extra packet that the saved core has yet to tell.
-void Recovery::note_copies(const Source& exit, decide::Core& core) {
-  if (!exit_copies_.is_wanted()) return;
-  const PointLog::Run& run = exit.log.runs().front();
-  const bool by_former = exit.keys[run.id.life].own != renamer_.key();
-  for (size_t index = 0; index < run.summary.sightings.size(); ++index) {
-    const Sighting& packet = run.summary.sightings[index];
-    const auto copy =
-        exit_copies_.add(exit.id.instance, packet, by_former ? run.details[index].former : std::nullopt,
-                         bounds_of(exit, packet.time, packet.time));
-    if (copy) core.add_copy(copy->first, copy->second);
-  }
 }
 
 // Of a packet's two envelopes, the one that fits its marks comes first, and is the guess for the tap above.

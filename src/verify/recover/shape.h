@@ -13,6 +13,12 @@ namespace cw::recover {
 
 decide::Chain shape_of(const pb::Chain& chain);
 
+// Whether a tap of a chain with so many hops may be unable to tell if a packet came by a routed link.
+bool has_two_headers(const tap::Steering* steering, size_t hops);
+
+// The bits of an envelope that are the same wherever such a link lets the packet out.
+Envelope kept_by(const decide::Rules& link, bool has_two_headers);
+
 // The decide::Sighting::route of a packet that leaves the tagger or a function at this point.
 uint32_t route_of(const tap::Steering& steering, size_t point, Envelope packet);
 

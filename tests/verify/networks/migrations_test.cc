@@ -94,7 +94,88 @@ TEST_P(Migration, N7201_AServerThatFallsSilentAtANewKeyLeavesTheChainCurrent) {
   EXPECT_LT(longest, 2 * kSecond);
 }
 
+// The verifier ran on the server that dies, so its heir cannot read that exit's log again.
+TEST_P(Migration, N7552_CopiesKeepTheirLabelIfOneExitDiesWithTheVerifier) {
+  rig.copy_to_both_exits(true, 20 * kMillisecond);
+  rig.run_traffic(kSecond + later);
+  rig.tap(kExit, 1).kill();
+  rig.verifier().restart();
+  rig.run_traffic(kSecond);
+  rig.copy_to_both_exits(false);
+  rig.tap(kExit, 1).start();
+  rig.run_traffic(6 * kSecond);
+  rig.tamper({Kind::kInject, kExit});
+  rig.run_traffic(4 * kSecond);
+  const NetworkRig::Report report = rig.finish();
+  EXPECT_THAT(report.wrongs, IsEmpty());
+  EXPECT_EQ(report.findings.size(), 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(Milliseconds, Migration, testing::Values(100, 300, 500, 700, 900));
+
+enum class Path : uint8_t { kFull, kCount, kNewOwners, kNewKey, kCountAndKey, kPause };
+
+// Each story is told to every path of the verifier. Four forgeries come amid the copies.
+class Copies : public testing::TestWithParam<Path> {
+ protected:
+  void tell(double rate, bool is_routed, const std::function<void(NetworkRig&)>& each_step) {
+    NetworkRig rig{1, {{"tagger"}, {"fw"}, {"exit", 2, is_routed}}, rate};
+    const auto service = [&]() -> auto& { return rig.verifier().program<SimVerifier>()->service; };
+    const Path path = GetParam();
+    rig.change([](pb::Chain& chain) { chain.set_exit_switched(true); });
+    rig.lengthen_copies_way(is_routed ? 1 : 0);
+    rig.run_traffic(6 * kSecond);
+    const bool counts = path == Path::kCount || path == Path::kCountAndKey;
+    if (counts) {
+      // The second count is twice as long, and so has the whole story.
+      for (const Nanos time : {12 * kSecond, kSecond}) {
+        rig.verifier().after(0, [&] { service().give_up_backlog(1); });
+        rig.run_traffic(time);
+      }
+      EXPECT_EQ(service().stats().chains_coarse, 1);
+    }
+    if (path == Path::kPause) {
+      rig.verifier().pause();
+      rig.world().after(3 * kSecond, [&] { rig.verifier().resume(); });
+    }
+    for (int step = 0; step < 80; ++step) {
+      rig.copy_to_both_exits(step >= 10 && step < 70, 2 * kMillisecond);
+      if (step % 20 == 15) rig.tamper({Kind::kInject, kExit});
+      if (step % 30 == 29 && path == Path::kNewOwners) rig.verifier().restart();
+      if (step == 30 && (path == Path::kNewKey || path == Path::kCountAndKey)) rig.change_key();
+      each_step(rig);
+      rig.run_traffic(50 * kMillisecond);
+    }
+    EXPECT_TRUE(path != Path::kCount || service().stats().chains_coarse == 1);
+    rig.run_traffic(6 * kSecond);
+    const NetworkRig::Report report = rig.finish();
+    uint64_t unlabelled = 0;
+    for (const Verdict& verdict : rig.verdicts()) {
+      for (const Finding& found : verdict.findings)
+        unlabelled += found.switched ? 0 : found.packets + found.sequels;
+    }
+    EXPECT_EQ(unlabelled, 4);
+    EXPECT_EQ(report.unlabelled_copies, 0);
+  }
+};
+
+constexpr std::array kPaths{"Full", "Count", "NewOwners", "NewKey", "CountAndKey", "Pause"};
+INSTANTIATE_TEST_SUITE_P(Paths, Copies,
+                         testing::Values(Path::kFull, Path::kCount, Path::kNewOwners, Path::kNewKey,
+                                         Path::kCountAndKey, Path::kPause),
+                         [](const auto& path) { return kPaths.at(path.index); });
+
+TEST_P(Copies, V102_V106_ABusyGuestsAreLabelledPastTheCapOnFindings) {
+  tell(6000, false, [](NetworkRig&) {});
+}
+
+TEST_P(Copies, V401_SoAreThoseOfIdenticalPackets) {
+  tell(300, false, [](NetworkRig& rig) { rig.send_heartbeat(); });
+}
+
+TEST_P(Copies, V413_AndThoseThatPassMoreRouters) {
+  tell(300, true, [](NetworkRig&) {});
+}
 
 }  // namespace
 }  // namespace cw::lab::migrations_test

@@ -1,6 +1,5 @@
 // A link that is declared switched refuses connections and copies packets. Neither is excused.
 #include "tests/verify/verdicts/played_chain.h"
-#include "verify/recover/exit_copies.h"
 #include "verify/recover/shape.h"
 
 namespace cw::lab::switched_test {
@@ -84,48 +83,6 @@ TEST(Switched, N5301_OnlyTheDirectionThatIsDeclaredHasTheShorterLimit) {
   EXPECT_THAT(recover::shape_of(chain).back().switched, ElementsAre(4));
   chain.set_exit_switched(true);
   EXPECT_THAT(recover::shape_of(chain).back().switched, ElementsAre(2, 4));
-}
-
-TEST(Switched, OnlyAPacketThatAnotherExitHasJustLoggedIsACopy) {
-  constexpr uint8_t kExit = 1;
-  const auto labels = [](bool is_switched, uint8_t second_exit, Digest second_digest, Nanos later) {
-    pb::Chain chain;
-    chain.add_more_exits()->set_instance(1);
-    chain.set_exit_switched(is_switched);
-    recover::ExitCopies copies(chain);
-    const Sighting first{.digest = 7, .time = kSecond, .tag = 3};
-    const Sighting second{.digest = second_digest, .time = kSecond + later, .tag = 3};
-    copies.add(0, first, {}, {first.time, first.time});
-    copies.add(second_exit, second, {}, {second.time, second.time});
-    const decide::Finding extra{.kind = Kind::kInject,
-                                .seen = {{kExit, second_exit}, 3, second.time, second.time},
-                                .digest = second_digest};
-    int count = 0;
-    while (count < 3 && copies.take(extra)) ++count;
-    return count;
-  };
-  EXPECT_EQ(labels(true, 1, 7, kMillisecond), 1);
-  EXPECT_EQ(labels(false, 1, 7, kMillisecond), 0);
-  EXPECT_EQ(labels(true, 0, 7, kMillisecond), 0);
-  EXPECT_EQ(labels(true, 1, 8, kMillisecond), 0);
-  EXPECT_EQ(labels(true, 1, 7, 500 * kMillisecond), 0);
-}
-
-TEST(Switched, N4723_ACopyIsKnownByItsNameInTheCore) {
-  pb::Chain chain;
-  chain.add_more_exits()->set_instance(1);
-  chain.set_exit_switched(true);
-  const auto is_copy = [&](Digest in_core, bool is_renamed) {
-    recover::ExitCopies copies(chain);
-    for (const uint8_t exit : {0, 1})
-      copies.add(exit, {.digest = 7, .time = kSecond}, tap::KeyedName{.digest = 9}, {kSecond, kSecond});
-    if (is_renamed) copies.rename([](Digest former) { return former == 9 ? 7 : former; });
-    return copies.take({.kind = Kind::kInject, .seen = {{1, 1}, 3, kSecond, kSecond}, .digest = in_core});
-  };
-  EXPECT_TRUE(is_copy(9, false));
-  EXPECT_FALSE(is_copy(8, false));
-  EXPECT_TRUE(is_copy(7, true));
-  EXPECT_FALSE(is_copy(9, true));
 }
 
 }  // namespace
