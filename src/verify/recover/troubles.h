@@ -35,7 +35,8 @@ class Troubles {
     const auto fits = std::ranges::find_if(
         list_, [&](const Trouble& each) { return each.time.lo <= time.hi && time.lo <= each.time.hi; });
     if (fits == list_.end()) return false;
-    if (fits->packets < kAny && --fits->packets == 0) list_.erase(fits);
+    if (fits->packets < kAny) --fits->packets;
+    if (fits->packets == 0) list_.erase(fits);
     return true;
   }
 
