@@ -41,7 +41,7 @@ class Released(unittest.TestCase):
                     yield Deployment(PROGRAMS, Path(folder)), answers
         self.assertTrue(found)
 
-    def expect_stored(self, cluster: Deployment, answers: Any) -> None:
+    def expect_stored(self, cluster: Deployment, answers: Any, restored: bool = False) -> None:
         """A list may have grown, since the restart ends the taggers' logs."""
         chains = tomllib.loads(re.sub(r"own_lanes = \d+", "", answers["chains"]))  # It never had an effect.
         self.assertEqual(as_then(tomllib.loads(cluster.run("chain", "list", "--toml")), chains), chains)
@@ -55,6 +55,8 @@ class Released(unittest.TestCase):
             for new, old in zip(now, then):
                 if "findings" in old:
                     old.pop("summary", None)  # It is not stored, but worded from them.
+                if restored and words[0] == "incidents" and old["type"] != "settings_changed":
+                    old.pop("settings_version", None)  # Nor is this. It is given only under the present settings.
                 if words[0] == "hours" and "watched" not in old["total"]:  # V506: it was only of counted packets.
                     self.assertIsNone(new["total"]["coverage"])
                     old = old | {"total": dict(old["total"])}
@@ -112,7 +114,7 @@ class Released(unittest.TestCase):
             cluster.run("restore", *sources, "--settings", "cluster.toml")
             with cluster.running():
                 cluster.wait_current("web")
-                self.expect_stored(cluster, answers)
+                self.expect_stored(cluster, answers, restored=True)
                 self.expect_new_verdicts(cluster)
                 self.assertEqual(cluster.run("signer").strip(), answers["export"][0][-1])
 
