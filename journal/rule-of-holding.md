@@ -58,10 +58,13 @@ These are our own, on five cores of a shared machine at a load of about 100, wit
 |---|---|---|
 | Shapes of seed 4 | 4 of 6 chains harmed | None in 20 runs, with stops, kills, reloads and filters |
 | 108 fresh shapes, with those and with stalls | | None harmed |
-| Seed 6, likewise | | One chain in 18 runs ([N8100](bugs/N8100-moving-sender-beside-a-flood.md)) |
+| 192 more, with stalls alone | | None harmed, and no way of overtaking counted |
+| Seed 6, with both | | One chain in 18 runs ([N8100](bugs/N8100-moving-sender-beside-a-flood.md)) |
 | `bench cluster`, one server, 4,200 packets/s, two seeds: covered | 100%, 100% | 100%, 100% |
 | Its cores | 0.176, 0.184 | 0.168, 0.175 |
 | Its packets held | 1.1%, 1.2% | 1.5%, 1.4% |
 | Its added delay at p99, ms | 0.75, 0.99 | 1.16, 1.04 |
+| One TCP stream of 1 Gbit/s, four rounds: clean | 100% in all | 98.5%, and 100% in three |
+| Its packets held | 1.1 to 1.4% | 1.5 to 2.0%, and once 4.5% |
 
-The benches at full size could not keep their rate on those cores, and say nothing.
+The benches at full size could not keep their rate on those cores, and say nothing. Why more packets are held now was not traced.

@@ -6,7 +6,7 @@ Class: HARM
 **Found by.** A developer (a model), with `tests/bugs/plane/random_shapes.py --seed 6 --events --stalls`, three runs at a time on five cores of a machine at a load of 100.
 
 **How it showed.** In one run of 18, three frames of 78,000 were overtaken, and none lost. The point was a veth's `tx` with a tunnel. One sender changed its CPU every three datagrams, and three more sent bursts of the same connection.
-The tagger was stopped and started during the run, so its counters tell nothing. Its log had no warning. With 18 other seeds, none of 108 chains was harmed.
+The tagger was stopped and started during the run, so its counters tell nothing. Its log had no warning. With 18 other seeds, none of 108 chains was harmed, nor were 192 more with stalls and no events.
 
 **Cause.** Not traced, and no control was run. Three frames are what that sender sends on one CPU. These would fit:
 

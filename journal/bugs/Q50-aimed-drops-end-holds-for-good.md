@@ -14,4 +14,4 @@ At first the tagger took a longer limit into the MAC that it was on. That had gr
 
 **Cost.** Behind a real policer each try loses packets in up to 24 spells, which read `drop`: after 30 s, 4 minutes, 32 minutes, 4 hours and then daily. The wait is not saved, so a chain's new verifier begins at 30 s.
 
-**Test.** `LearnedLimit.Q50_*`, in simulated time.
+**Test.** `LearnedLimit.Q50_*`, in simulated time; they were not run without the fix. The tester's script passed its one run, and is not in the tree.
