@@ -45,6 +45,8 @@ struct Signs {
   __u8 checksum_offset = 0;
   __u8 head = 0;
   __u8 data = 0;
+  __u8 end = 0;
+  __u8 sharing = 0;  // As it is there.
 };
 
 // The value of the map `shared`.
