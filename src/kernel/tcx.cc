@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "kernel/keeper.h"
 
@@ -84,15 +85,23 @@ sockaddr_un name_of(uint32_t program, uint16_t priority) {
   return name;
 }
 
+bool has_priority(uint32_t program, uint16_t priority) {
+  const io::Descriptor asker(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const sockaddr_un name = name_of(program, priority);
+  return connect(asker.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0;
+}
+
 }  // namespace
 
-// Each attachment, detachment or replacement raises the revision by one.
+// Each attachment, detachment or replacement raises the revision by one. A program that has come may have
+// replaced one that has gone, unless it is known to have been attached.
 bool Tcx::List::hides_changes_since(const List& earlier) const {
-  const auto lacked_by = [](const List& some, const List& others) -> uint64_t {
-    return std::ranges::count_if(
-        some.programs, [&](uint32_t each) { return std::ranges::count(others.programs, each) == 0; });
-  };
-  return revision - earlier.revision > std::max(lacked_by(*this, earlier), lacked_by(earlier, *this));
+  const auto is_new = [&](uint32_t each) { return std::ranges::count(earlier.programs, each) == 0; };
+  const uint64_t come = std::ranges::count_if(programs, is_new);
+  const uint64_t gone = earlier.programs.size() + come - programs.size();
+  const uint64_t attached = std::ranges::count_if(
+      programs, [&](uint32_t each) { return is_new(each) && has_priority(each, kSecondOfTagger); });
+  return revision - earlier.revision > attached + std::max(come - attached, gone);
 }
 
 Tcx::List Tcx::list() const {
@@ -143,12 +152,7 @@ io::Descriptor announce_priority(uint32_t program, uint16_t priority) {
 }
 
 bool has_priority_below(uint32_t program, uint16_t priority) {
-  const io::Descriptor asker(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  for (uint16_t lower = 1; lower < priority; ++lower) {
-    const sockaddr_un name = name_of(program, lower);
-    if (connect(asker.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0) return true;
-  }
-  return false;
+  return std::ranges::any_of(std::views::iota(uint16_t{1}, priority), std::bind_front(has_priority, program));
 }
 
 }  // namespace cw::kernel

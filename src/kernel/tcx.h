@@ -50,6 +50,7 @@ struct Tcx {
 io::Descriptor announce_priority(uint32_t program, uint16_t priority);
 bool has_priority_below(uint32_t program, uint16_t priority);
 inline constexpr uint16_t kLastOfTaps = 3;
+inline constexpr uint16_t kSecondOfTagger = 4;  // It is only ever attached, and never put in another's place.
 inline bool is_of_a_tap(uint32_t program) { return has_priority_below(program, kLastOfTaps + 1); }
 
 }  // namespace cw::kernel
