@@ -35,8 +35,8 @@ std::vector<pb::Chain> Directory::apply(const pb::SyncUpdate& update) {
   absent_.erase(absent_.begin(), absent_.upper_bound(known_through_));
 
   std::vector<pb::Chain> gone;
+  if (update.has_keep() || !update.left().empty()) left_ = {update.left().begin(), update.left().end()};
   if (!update.has_keep()) return gone;
-  left_ = {update.left().begin(), update.left().end()};
   const std::set<ChainId> keep(update.keep().ids().begin(), update.keep().ids().end());
   for (const auto& [id, record] : chains_) {
     if (!keep.contains(id)) gone.push_back(record.chain());

@@ -43,6 +43,14 @@ std::map<ChainId, std::vector<Log*>> Logs::by_chain() const {
   return chains;
 }
 
+std::vector<LogKey> Logs::left() const {
+  std::vector<LogKey> keys;
+  for (const auto& [number, logs] : retired_) {
+    if (!logs_.contains(number)) keys.push_back(logs.front().log->key());
+  }
+  return keys;
+}
+
 void Logs::retire(LogKey key, Nanos through, Nanos now) {
   const auto found = logs_.find(number_of(key));
   if (found == logs_.end()) return;

@@ -68,6 +68,8 @@ class Logs {
 
   std::map<ChainId, std::vector<Log*>> by_chain() const;  // The current ones, in the order of their keys.
 
+  std::vector<LogKey> left() const;  // The keys that have only retired logs.
+
   LapseLog& lapses() { return lapses_; }
   Role role() const { return role_; }
   uint64_t boot() const { return boot_; }

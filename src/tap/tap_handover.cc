@@ -68,6 +68,11 @@ std::string Tap::save_logs(const std::set<ChainId>& chains, Nanos now) {
       save(*log, std::nullopt, saved);
     }
   }
+  for (const LogKey key : logs_.left()) {
+    if (find(key.chain) != nullptr && !chains.contains(key.chain)) continue;
+    lapses.follow(key.chain);
+    for (const Logs::Retired& each : logs_.retired(key)) save(*each.log, each.through, saved);
+  }
   saved.lapses = logs_.lapses().read(lapses);
   out.varint(0);
   return bytes + encode(saved);
@@ -83,7 +88,7 @@ std::set<ChainId> Tap::continue_logs(std::string_view saved, const std::set<Chai
   const std::map<LogKey, std::vector<SavedLog>> saved_logs = logs_in(*answer);
   const auto was_saved = [&](const Log* log) {
     const auto found = saved_logs.find(log->key());
-    return found != saved_logs.end() &&
+    return found != saved_logs.end() && !found->second.back().news->through &&
            found->second.back().news->start->settings_version == log->settings_version();
   };
   std::set<ChainId> whole;
@@ -101,10 +106,18 @@ std::set<ChainId> Tap::continue_logs(std::string_view saved, const std::set<Chai
       }
     }
   }
-  if (whole.empty()) return whole;
+  // The logs of places that the tap has left. Readers date a log's end by when it was retired.
+  std::set<ChainId> continued = whole;
+  for (const auto& [key, logs] : saved_logs) {
+    if (!logs.back().news->through || (find(key.chain) != nullptr && !whole.contains(key.chain))) continue;
+    continued.insert(key.chain);
+    for (const SavedLog& each : logs)
+      each.restore(logs_.add_retired(key, *each.news->through, *each.news->through));
+  }
+  if (continued.empty()) return whole;
   logs_.continue_boot(answer->boot, attached);
   for (const Lapse& lapse : answer->lapses) {
-    if (lapse.chain == 0 || whole.contains(lapse.chain)) add_lapse(lapse);
+    if (lapse.chain == 0 || continued.contains(lapse.chain)) add_lapse(lapse);
   }
   return whole;
 }

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "lab/forward/stand_ins.h"
@@ -117,13 +116,23 @@ TEST_F(AWitness, N3203_HandsOnTheLogOfAChainThatWaitsForItsLastVerdicts) {
   EXPECT_EQ(next_start({from_start}).value_or(LogStart()).log, log);
 }
 
-TEST_F(AWitness, Open_N3380_HandsOnTheLogOfAChainThatItHasLeft) {
-  tap->remove_chain(chain.id(), kSecond);
-  const std::string saved = tap->save_logs({}, 2 * kSecond);
-  tap = make(2);
-  tap->continue_logs(saved, {}, 2 * kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(next_start({{.key = {chain.id()}, .settings_version = 0}})),
-                          "next_start");
+TEST_F(AWitness, N3380_HandsOnTheLogOfAChainThatItHasLeft) {
+  const Subscribe from_start{.key = {chain.id()}, .settings_version = 0};
+  const LogId log = next_start({from_start}).value_or(LogStart()).log;
+  tap->add_lapse({Lapse::Kind::kUnlogged, Side::kIn, kSecond, kSecond, 1, chain.id()});
+  tap->remove_chain(chain.id(), 9 * kSecond + kMillisecond);
+  for (const uint64_t seed : {2, 3}) {
+    const std::string saved = tap->save_logs({}, 20 * kSecond);
+    tap = make(seed);
+    tap->continue_logs(saved, {}, 20 * kSecond);
+  }
+  pulls = 0;
+  EXPECT_EQ(next_start({from_start}).value_or(LogStart()).log, log);
+  const LogStart end = next_start().value_or(LogStart());
+  EXPECT_TRUE(end.follows_end);
+  EXPECT_LE(end.since, 9 * kSecond + kMillisecond);
+  EXPECT_EQ(tap->pull({.session = 2, .subscribe = {from_start}}, 21 * kSecond, 21 * kSecond)->lapses.size(),
+            1);
 }
 
 TEST_F(AWitness, N3402_SaysThatALogContinuesAnotherOnlyIfNoVersionLayBetween) {
