@@ -38,6 +38,5 @@ A tap that starts from its disk is blind until the cluster confirms its rows. Th
 
 ## Not done
 
-- Half a fragmented VXLAN datagram at the cut still makes it a restart, for all of that tap's chains.
-- [N3380](bugs/N3380-reload-loses-left-chains-log.md).
+- Fragments, slow reloads and the logs of left chains [came later](reloads-that-wait.md).
 - A tagger in tcx waits a grace period for each port's second program. A reload with hundreds of ports was not timed.

@@ -32,6 +32,7 @@ void SimTap::set_chain(const pb::Chain& chain) {
   pause_before_ = kLongAgo;
   catch_up();
   tap_->set_wall_offset(process_.wall() - process_.now());
+  if (tap_->has_chain(chain.id())) tap_->settle(process_.now(), process_.now() - kMicrosecond);
   if (const Status set = tap_->set_chain(chain, process_.now()); !set)
     throw std::invalid_argument(set.error().message);
 }
@@ -39,6 +40,7 @@ void SimTap::set_chain(const pb::Chain& chain) {
 void SimTap::remove_chain(ChainId id) {
   pause_before_ = kLongAgo;
   catch_up();
+  tap_->settle(process_.now(), process_.now() - kMicrosecond);
   tap_->remove_chain(id, process_.now());
 }
 

@@ -28,6 +28,11 @@ Agent::Agent(Runtime& runtime, pb::NodeSpec self, Ways ways, AgentHooks hooks)
 }
 
 void Agent::start(const std::string& cache, uint64_t incarnation) {
+  load(cache, incarnation);
+  begin_syncing();
+}
+
+void Agent::load(const std::string& cache, uint64_t incarnation) {
   changeover_ = {self_.name(), incarnation};
   if (!cache.empty()) {
     auto saved = parse_message<pb::SyncUpdate>(cache);
@@ -50,7 +55,6 @@ void Agent::start(const std::string& cache, uint64_t incarnation) {
       spdlog::warn("{}: the saved settings are unreadable, so they must come from the cluster", self_.name());
     }
   }
-  uplink_.start();
 }
 
 pb::SyncRequest Agent::request() {
@@ -209,6 +213,7 @@ std::string Agent::cache() const {
   if (is_tap(self_.role())) {
     saved.set_revision(directory_.revision());
     for (const auto& [id, record] : directory_.chains()) *saved.add_chains() = record;
+    saved.mutable_left()->insert(directory_.left().begin(), directory_.left().end());
   }
   return saved.SerializeAsString();
 }

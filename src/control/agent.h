@@ -48,6 +48,10 @@ class Agent {
   // incarnation than the node's certificate, only a tap's chains are kept.
   void start(const std::string& cache = {}, uint64_t incarnation = 0);
 
+  // The two halves of that. It calls nobody before the second.
+  void load(const std::string& cache, uint64_t incarnation);
+  void begin_syncing() { uplink_.start(); }
+
   const pb::NodeSpec& self() const { return self_; }
   const Directory& directory() const { return directory_; }
 

@@ -125,6 +125,13 @@ bool Reassembler::fit(Datagram& datagram, const packet::Fragment& fragment, Byte
   return !datagram.size || end_of(datagram.parts.rbegin()) <= *datagram.size;
 }
 
+void Reassembler::resume(const std::function<bool(Record&)>& renumber) {
+  for (auto datagram = waiting_.begin(); datagram != waiting_.end(); ++datagram) {
+    by_key_[datagram->key] = datagram;
+    if (datagram->owner && !renumber(*datagram->owner)) datagram->owner.reset();
+  }
+}
+
 void Reassembler::lose_until(Nanos time) {
   lost_until_ = time;
   for (auto each = waiting_.begin(); each != waiting_.end();) {
@@ -133,6 +140,7 @@ void Reassembler::lose_until(Nanos time) {
 }
 
 void Reassembler::expire(Nanos now) {
+  if (!expires_) return;
   while (!waiting_.empty() && waiting_.front().began + kLongestWait < now) abandon(waiting_.begin(), now);
   if (now < swept_at_ + kReceiversWait) return;
   swept_at_ = now;

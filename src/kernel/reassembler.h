@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <list>
 #include <map>
 #include <optional>
@@ -45,10 +46,16 @@ class Reassembler {
 
   // Gives up the datagrams that have waited too long.
   void expire(Nanos now);
+  void stop_expiring() { expires_ = false; }  // The rest of a datagram may be with the next process.
 
   bool is_empty() const { return waiting_.empty(); }
 
   std::vector<Doubt> take_doubts() { return std::exchange(doubts_, {}); }
+
+  // As in base/snapshot.h, once its doubts are taken. What has been restored needs resume(). That has
+  // `renumber` give each first fragment's record its slot and point, or say that it is now no chain's.
+  void keep(auto& snapshot) { snapshot(waiting_, bytes_, abandoned_, forgotten_at_, swept_at_, lost_until_); }
+  void resume(const std::function<bool(Record&)>& renumber);
 
  private:
   struct Key {
@@ -70,6 +77,8 @@ class Reassembler {
     std::optional<uint32_t> size;
     size_t has = 0;
     size_t cost = 0;
+
+    void keep(auto& snapshot) { snapshot(key, began, owner, way, headers, parts, size, has, cost); }
   };
   using Place = std::list<Datagram>::iterator;
 
@@ -87,6 +96,7 @@ class Reassembler {
   Nanos swept_at_ = kLongAgo;
   Nanos lost_until_ = kLongAgo;
   std::vector<Doubt> doubts_;
+  bool expires_ = true;
 };
 
 }  // namespace cw::kernel

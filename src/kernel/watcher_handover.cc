@@ -19,8 +19,19 @@ void Watcher::remove_leftovers(std::span<const Hooks::Attachment> attachments) c
   if (attachments.empty()) Hooks::remove_left_by(owner());
 }
 
-// No held frame may come back to the next process's program.
-std::vector<Hooks::Attachment> Watcher::give_up() {
+// No held frame may come back to the next process's program. No audit goes on until that has attached, so a
+// point that frames have lately got past is doubted too.
+std::vector<Hooks::Attachment> Watcher::give_up(Nanos audit_due) {
+  for (const auto& [spot, claims] : claims_) {
+    const Nanos audited = std::max(
+        counted_through_, loaded_->hooks->auditor().told_through(spot.hook.interface, spot.hook.direction));
+    for (const SideId& id : claims.sides) {
+      const auto bypassed = bypassed_.find(id);
+      if (audited < audit_due ||
+          (bypassed != bypassed_.end() && bypassed->second.contains(spot.hook.interface)))
+        extend_unwatched(id, std::min(audited, heard_at_), guest_at(id, spot.hook));
+    }
+  }
   if (gates() != nullptr) gates()->stop_holding();
   return loaded_ ? loaded_->hooks->give_up() : std::vector<Hooks::Attachment>();
 }
@@ -43,50 +54,59 @@ void Watcher::take_over(std::vector<Hooks::Attachment> attachments) {
   resettle(off, heard_at_);
 }
 
-Watcher::WholeChains Watcher::drain_last(Sink& sink) {
+Watcher::HandedOver Watcher::drain_last(Sink& sink) {
   if (!loaded_ || !await_running_programs()) return {};
   loaded_->hooks->read_news(backlog_.open_news(heard_at_ - kNewsLag).news);
   hide_strangers();
+  tell_unwatched(sink);
+  loaded_->reader.keep_fragments();
   while (!loaded_->reader.drain(sink)) {
   }
-  if (loaded_->reader.awaits_fragments()) return {};
-  WholeChains chains;
-  for (const ChainId id : sides_ | std::views::keys | std::views::keys) {
-    if (is_whole(id)) chains[id] = ports_of(id);
-  }
-  return chains;
+  tell_odd_addresses(sink);
+  HandedOver own{.fragments = loaded_->reader.save_fragments()};
+  for (const ChainId id : sides_ | std::views::keys | std::views::keys)
+    (loaded_->reader.awaits_fragments() && has_tunnels(id) ? own.amid_fragments : own.chains)[id] =
+        ports_of(id);
+  return own;
 }
 
 // A port that is put is watched before its guest starts. So if the predecessor had the same, none is missing.
 // It also had all the news from before this process listened, so what it found absent needs no search.
-std::set<ChainId> Watcher::inherit(const WholeChains& chains) {
+std::set<ChainId> Watcher::inherit(const HandedOver& theirs) {
   options_.succeeds = false;
+  HandedOver::Ports chains = theirs.chains;
+  if (loaded_ && loaded_->reader.restore_fragments(theirs.fragments))
+    chains.insert(theirs.amid_fragments.begin(), theirs.amid_fragments.end());
   std::set<ChainId> both;
+  std::set<ChainId> vouched;
   for (const auto& [id, ports] : chains) {
     if (!sides_.contains({id, Side::kIn})) continue;
-    const std::optional<std::vector<Bindings::Key>> absent = absent_in(id, ports);
-    if (!absent) continue;
-    bindings_.vouch(id, *absent);
     both.insert(id);
+    if (const std::optional<std::vector<Bindings::Key>> absent = absent_in(id, ports)) {
+      bindings_.vouch(id, *absent);
+      vouched.insert(id);
+    }
   }
   bindings_.end_succession();
   if (loaded_) tell_births(rebind({}, heard_at_), heard_at_);
-  std::erase_if(both, [this](ChainId id) { return !is_whole(id); });
   for (auto& [id, side] : sides_) {
-    side.lacks_ports &= !both.contains(id.first);
+    side.lacks_ports &= !vouched.contains(id.first);
     if (side.lacks_ports) note_unwatched(id, heard_at_, check(id).error());
   }
   return both;
 }
 
-bool Watcher::is_whole(ChainId id) const {
-  return std::ranges::none_of(std::array{Side::kIn, Side::kOut}, [&](Side side) {
-    return unwatched_.contains({id, side}) || bypassed_.contains({id, side});
+bool Watcher::has_tunnels(ChainId id) const {
+  return std::ranges::any_of(std::array{Side::kIn, Side::kOut}, [&](Side side) {
+    const auto found = sides_.find({id, side});
+    return found != sides_.end() &&
+           std::ranges::any_of(found->second.wanted, [](const Wanted& each) { return each.point.port != 0; });
   });
 }
 
 std::string Watcher::ports_of(ChainId id) const {
   const WatchedSide& side = sides_.at({id, Side::kIn});
+  if (side.lacks_ports || !side.slot) return "?";  // It fits no list.
   std::string text;
   for (const Wanted& wanted : side.wanted) {
     if (wanted.port < 0) continue;

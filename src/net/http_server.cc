@@ -32,6 +32,7 @@ class ListeningServer final : public Server {
     return listener_.listen(state_->options.listen, std::bind_front(&ListeningServer::accept, this));
   }
 
+  void stop_listening() override { listener_.close(); }
   uint16_t port() const override { return listener_.port(); }
   size_t connections() const override { return state_->sessions.size(); }
 

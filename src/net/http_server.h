@@ -32,6 +32,8 @@ class Server {
                                               const Router& router);
   virtual ~Server() = default;
 
+  virtual void stop_listening() = 0;
+
   virtual uint16_t port() const = 0;
   virtual size_t connections() const = 0;
 };

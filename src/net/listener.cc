@@ -25,9 +25,15 @@ Status Listener::listen(const std::string& address, Handler handler) {
   return {};
 }
 
+void Listener::close() {
+  error_code ignored;
+  std::ignore = acceptor_.close(ignored);
+}
+
 uint16_t Listener::port() const { return acceptor_.is_open() ? acceptor_.local_endpoint().port() : 0; }
 
 void Listener::accept_next() {
+  if (!acceptor_.is_open()) return;
   acceptor_.async_accept([this](error_code error, Channel::Socket socket) {
     if (error == asio::error::operation_aborted) return;
     if (!error) {

@@ -16,7 +16,9 @@ class Listener {
 
   Status listen(const std::string& address, Handler handler);
 
-  // 0 until it listens.
+  void close();  // Another process may then listen there. The accepted connections stay.
+
+  // 0 unless it listens.
   uint16_t port() const;
 
  private:

@@ -101,6 +101,18 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
     });
   }
 
+  void withdraw(Method last) override {
+    has_withdrawn_ = true;
+    listener_.close();
+    finish_offloaded();
+    Handler kept = std::move(handlers_[last]);
+    handlers_ = {};
+    handlers_[last] = std::move(kept);
+    for (const auto& link : all_links()) {
+      if (!link->address().empty()) link->lose("this node is being reloaded");
+    }
+  }
+
   Status reload_credentials() override {
     auto tls = TlsContext::between_nodes(options_.credentials);
     if (!tls) return tls.error();
@@ -120,6 +132,7 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
 
   void call(const std::string& address, Method method, std::string request, Nanos timeout,
             Reply reply) override {
+    if (has_withdrawn_) return;
     const Result<Link*> link =
         request.size() > kMaxMessageBytes ? too_large(request.size()) : link_to(address, method);
     if (!link) return loop_.post([reply = std::move(reply), error = link.error()] { reply(error); });
@@ -128,6 +141,7 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
   }
 
   void tell(const std::string& address, Method method, std::string request) override {
+    if (has_withdrawn_) return;
     const Result<Link*> link =
         request.size() > kMaxMessageBytes ? too_large(request.size()) : link_to(address, method);
     if (link) (*link)->send_frame({Frame::Type::kRequest, method, Frame::kNoCall, std::move(request)});
@@ -142,6 +156,7 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
   }
 
   void offload(Task work, Task done) override {
+    if (has_withdrawn_) return;
     if (!worker_) worker_.emplace(loop_, 1);
     worker_->run(std::move(work), std::move(done));
   }
@@ -289,6 +304,7 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
   TlsContext tls_;
   pb::Identity identity_;
   Gate* gate_ = nullptr;
+  bool has_withdrawn_ = false;
   Listener listener_{loop_.context()};
   PendingCalls calls_{loop_.context()};
   std::array<Handler, 256> handlers_;

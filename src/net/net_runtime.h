@@ -48,6 +48,10 @@ class NetRuntime : public GatedRuntime {
   // Once the loop has stopped: waits for offloaded work, so that what it uses may be destroyed.
   virtual void finish_offloaded() = 0;
 
+  // Leaves its port, its peers and its disk to another process. It only goes on serving this method, on the
+  // connections that it has accepted. No later call or offloaded work is begun, or ever ends.
+  virtual void withdraw(Method last) = 0;
+
   // Reads its certificate again. New calls go on new connections, and the old ones close once idle.
   virtual Status reload_credentials() = 0;
 

@@ -66,8 +66,13 @@ class RunningNode {
   }
 
   Status run(Ending& ending, const std::function<void()>& on_start) {
-    const std::stop_callback stops(ending.stop.get_token(), [this] { loop_.stop(); });
-    loop_.on_stop_signal([&] { ending.stop.request_stop(); });
+    const std::stop_callback stops(ending.stop.get_token(), [&] {
+      ending.steps_down ? loop_.post([this] { step_down(); }) : loop_.stop();
+    });
+    loop_.on_stop_signal([&] {
+      ending.stop.request_stop();
+      handover_.joinable() ? void(handover_.request_stop()) : loop_.stop();
+    });
     if (node_.is_tap()) {
       loop_.on_reload_signal([&] {
         ending.steps_down = true;
@@ -85,12 +90,20 @@ class RunningNode {
     spdlog::info("{} {} is running at {}", role_name(node_.role), node_.name, node_.address(node_.port));
     on_start();
     loop_.run();
-    if (ending.steps_down) handover_ = service_->step_down();
     return outcome_;
   }
 
  private:
   io::Credentials credentials() const { return data_.credentials(node_.name); }
+
+  // Gives up all that the node's next process needs, and goes on answering its verifiers.
+  void step_down() {
+    runtime_->withdraw(tap::kPull);
+    monitor_server_->stop_listening();
+    handover_ = service_->step_down([this] { loop_.stop(); });
+    if (!handover_.joinable()) return loop_.stop();
+    lock_.reset();
+  }
 
   // The cluster would refuse it anyway. A tap still runs, since traffic comes first.
   Status check_certificate() const {

@@ -1,7 +1,5 @@
 #include "tapd/handover.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/rehearsal.h"
 #include "base/wire.h"
 
@@ -11,18 +9,20 @@ namespace {
 using Attachment = kernel::Hooks::Attachment;
 
 constexpr const char* kSocketName = "handover";
-constexpr Nanos kLongestWait = 60 * kSecond;      // The supervisor must wait longer.
-constexpr Nanos kDrainEvery = 20 * kMillisecond;  // A tagger's gates need their schedules.
+constexpr Nanos kLongestWait = 60 * kSecond;  // The supervisor must wait longer.
+constexpr Nanos kLookEvery = 100 * kMillisecond;
 
-// Returns whether the socket can be read by then.
-bool drain_until_readable(TapPump& pump, const io::LocalSocket& socket, Nanos deadline) {
-  std::vector<int> fds = pump.fds();
-  fds.insert(fds.begin(), socket.fd());
-  while (io::monotonic_now() < deadline) {
-    const Nanos until = pump.drain_ring() ? io::monotonic_now() + kDrainEvery : 0;
-    if ((io::wait_readable(fds, until) & 1) != 0) return true;
+bool await_readable(const io::LocalSocket& socket, Nanos deadline, const std::stop_token& stop = {}) {
+  while (io::wait_readable(std::array{socket.fd()}, io::monotonic_now() + kLookEvery) == 0) {
+    if (stop.stop_requested() || io::monotonic_now() >= deadline) return false;
   }
-  return false;
+  return true;
+}
+
+// Either process may wait long for Linux's lock between two messages.
+std::optional<io::LocalSocket::Message> receive_by(const io::LocalSocket& socket, Nanos deadline,
+                                                   const std::stop_token& stop = {}) {
+  return await_readable(socket, deadline, stop) ? socket.receive() : std::nullopt;
 }
 
 // The next process forwards nothing meanwhile, so a tagger with inline chains does not wait.
@@ -33,35 +33,14 @@ void await_macs(TapPump& pump) {
     const bool is_drained = pump.drain_ring();
     const Nanos now = io::monotonic_now();
     if (now >= deadline || !pump.is_amid_mac(now)) return;
-    if (is_drained) io::wait_readable(pump.fds(), now + kDrainEvery);
+    if (is_drained) io::wait_readable(pump.fds(), now + TapPump::kDrainEvery);
   }
 }
 
-bool hand_over(io::LocalSocket listener, TapPump& pump, Edition edition) {
-  const Nanos deadline = io::monotonic_now() + kLongestWait;
-  if (!drain_until_readable(pump, listener, deadline)) return false;
-  const std::optional<io::LocalSocket> successor = io::LocalSocket(std::move(listener)).accept();
-  if (!successor || !drain_until_readable(pump, *successor, deadline) || !successor->receive()) return false;
-  await_macs(pump);
-  for (const Attachment& attachment : pump.give_up()) {
-    std::string bytes;
-    Writer out(bytes);
-    out.varint(attachment.hook);
-    out.varint(attachment.program);
-    if (!successor->send(bytes, attachment.in_tcx.get())) return false;
-  }
-  if (!successor->send("")) return false;
-  // Many hooks take long to replace, and a signal ends one wait.
-  while (io::wait_readable(std::array{successor->fd()}, deadline) == 0) {
-    if (io::monotonic_now() >= deadline) return false;
-  }
-  return successor->receive() && successor->send(rehearsal::in_edition(edition, pump.save_logs()));
-}
-
-std::vector<Attachment> ask_for_attachments(const io::LocalSocket& predecessor) {
+std::vector<Attachment> ask_for_attachments(const io::LocalSocket& predecessor, Nanos deadline) {
   std::vector<Attachment> attachments;
   predecessor.send("");
-  for (auto message = predecessor.receive(); message && !message->bytes.empty();
+  for (auto message = receive_by(predecessor, deadline); message && !message->bytes.empty();
        message = predecessor.receive()) {
     Reader in(message->bytes);
     attachments.push_back({static_cast<uint32_t>(in.varint()), static_cast<uint32_t>(in.varint()),
@@ -72,25 +51,45 @@ std::vector<Attachment> ask_for_attachments(const io::LocalSocket& predecessor) 
 
 }  // namespace
 
-std::jthread await_successor(const std::filesystem::path& folder, std::unique_ptr<TapPump> pump,
-                             Edition edition) {
-  pump->close_sockets();
+Handover::Handover(io::LocalSocket listener)
+    : socket_(std::move(listener)), deadline_(io::monotonic_now() + kLongestWait) {}
+
+std::optional<Handover> Handover::listen(const std::filesystem::path& folder) {
   std::optional<io::LocalSocket> listener = io::LocalSocket::listen(folder / kSocketName);
-  if (!listener) return {};
-  return std::jthread([folder, listener = std::move(*listener), pump = std::move(pump), edition]() mutable {
-    if (!hand_over(std::move(listener), *pump, edition))
-      spdlog::warn("{} loses its logs, since no next process has taken them", folder.filename().string());
-  });
+  return listener ? std::optional(Handover(std::move(*listener))) : std::nullopt;
+}
+
+bool Handover::await_successor(const std::stop_token& stop) {
+  std::optional<io::LocalSocket> successor =
+      await_readable(socket_, deadline_, stop) ? socket_.accept() : std::nullopt;
+  if (!successor) return false;
+  socket_ = std::move(*successor);
+  return receive_by(socket_, deadline_, stop).has_value();
+}
+
+bool Handover::finish(TapPump& pump, Edition edition) const {
+  await_macs(pump);
+  for (const Attachment& attachment : pump.give_up()) {
+    std::string bytes;
+    Writer out(bytes);
+    out.varint(attachment.hook);
+    out.varint(attachment.program);
+    if (!socket_.send(bytes, attachment.in_tcx.get())) return false;
+  }
+  return socket_.send("") && receive_by(socket_, deadline_) &&
+         socket_.send(rehearsal::in_edition(edition, pump.save_logs()));
 }
 
 std::optional<io::LocalSocket> find_predecessor(const std::filesystem::path& folder) {
   return io::LocalSocket::connect(folder / kSocketName);
 }
 
+// Inline chains lose their packets meanwhile.
 void succeed(const io::LocalSocket& predecessor, TapPump& pump) {
-  pump.take_over(ask_for_attachments(predecessor), [&] {
+  const Nanos patience = pump.needs_sockets() ? io::LocalSocket::kPatience : kLongestWait;
+  pump.take_over(ask_for_attachments(predecessor, io::monotonic_now() + patience), [&] {
     std::optional<io::LocalSocket::Message> logs =
-        predecessor.send("") ? predecessor.receive() : std::nullopt;
+        predecessor.send("") ? receive_by(predecessor, io::monotonic_now() + patience) : std::nullopt;
     if (!logs) return std::string();
     const Edition edition = rehearsal::edition_of(logs->bytes, program_editions());
     return rehearsal::from_edition(edition, std::move(logs->bytes));

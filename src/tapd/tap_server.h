@@ -56,11 +56,16 @@ class TapServer {
   std::map<ChainId, std::string> stranded() const { return next_hops_.stranded(); }
 
   // Call once its cached chains are set. If the node's last process waits, this takes its points and logs.
-  void take_over();
+  // Then it runs `task`.
+  void take_over(const Runtime::Task& task);
 
-  // Closes its ports, and keeps watching its points for the node's next process, on the thread that it
-  // returns. Call it once the runtime has stopped. Only destruction may follow.
-  std::jthread step_down();
+  // Closes its ports, and keeps its points and logs for the node's next process, as in Service::step_down().
+  // No chain may be set after it. Returns no thread if there is nothing to hand over.
+  std::jthread step_down(const std::function<void()>& on_end);
+
+  // From its start until it has taken over, and once it can no longer answer for its logs. It then has no
+  // stats, and pulls get tap::being_reloaded().
+  bool is_in_handover() const { return is_in_handover_; }
 
   // Watches the chain for that long, and replies with a TapSurvey.
   void survey(const pb::Chain& settings, Nanos length, const Runtime::Reply& reply);
@@ -79,17 +84,22 @@ class TapServer {
   TapServer(Runtime& runtime, const TapServerOptions& options, std::vector<io::UdpSocket> sockets,
             std::unique_ptr<kernel::Watcher> watcher, io::Descriptor wake, io::Descriptor alarm);
 
-  Result<std::string> serve_pull(const std::string& request);
+  void serve_pull(const tap::Pull& pull, size_t request_bytes, const Runtime::Reply& reply, Nanos deadline);
+  void after_handover(const Runtime::Task& task);
+  void hand_over(Handover handover, Edition edition, const std::stop_token& stop);
   void tell_port_states(ChainId id, const std::function<void(Result<pb::PortStates>)>& answer,
                         Nanos deadline);
   std::vector<std::string> addresses_in(const pb::Chain& settings) const;
   void apply(const pb::Chain& settings);
   void post(Job job);
   bool run_while_asleep(const Job& job);
+  void post_and_wait(const Job& job);
   void run_and_wait(const Job& job);
+  bool run_unless_in_handover(const Job& job);
 
   void set_alarm(Nanos time);
   void stop();
+  void list_fds();
   void forward();
   void run_next_job();
 
@@ -99,12 +109,15 @@ class TapServer {
   const std::filesystem::path folder_;
   std::optional<io::LocalSocket> predecessor_;
   std::vector<io::Endpoint> endpoints_;
-  std::vector<int> fds_;
   NextHops next_hops_;
   std::map<ChainId, pb::Chain> awaiting_names_;
   std::vector<ChainId> gone_;  // Removed, but not yet posted.
   std::list<kernel::Survey> surveys_;
   TapServerStats served_;
+  bool has_stepped_down_ = false;
+
+  std::atomic<bool> is_in_handover_ = false;
+  std::mutex handover_mutex_;  // So that none begins while the runtime waits for a job.
 
   // The data thread lets go of these only while it sleeps for want of packets.
   std::mutex pump_mutex_;
@@ -114,6 +127,7 @@ class TapServer {
   Nanos alarm_at_ = kForever;
 
   // The data thread's alone.
+  std::vector<int> fds_;
   io::Pacer pacer_;
   bool stopping_ = false;
 

@@ -60,6 +60,23 @@ TEST(Earlier, H202_ATapThatHasLeftHearsWhoMayReadItsLogs) {
   EXPECT_EQ(*leaver.reader_of(1), fleet.state()->chain(1)->verifier());
 }
 
+TEST(Earlier, N3380_SoDoesItsNextProcess) {
+  fleet::Started fleet({.servers = 6}, 0);
+  pb::ChainSpec spec = fleet::watched(fleet::chain_spec(0, 0));
+  ASSERT_TRUE(fleet.apply(spec));
+  fleet.world().run_for(5 * kSecond);
+  const std::string leaver = spec.functions(0).witness();
+  spec.mutable_functions()->DeleteSubrange(0, 1);
+  ASSERT_TRUE(fleet.apply(spec));
+  fleet.world().run_for(2 * kSecond);
+  fleet.process(leaver).restart();
+  EXPECT_TRUE(fleet.agent(leaver).directory().left().contains(1));
+  fleet.drain(fleet.state()->chain(1)->verifier());
+  fleet.world().run_for(10 * kSecond);
+  ASSERT_NE(fleet.agent(leaver).directory().reader_of(1), nullptr);
+  EXPECT_EQ(*fleet.agent(leaver).directory().reader_of(1), fleet.state()->chain(1)->verifier());
+}
+
 class NewKeys : public testing::Test {
  protected:
   NewKeys() { record.mutable_chain()->set_key("first"); }

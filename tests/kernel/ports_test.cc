@@ -885,7 +885,11 @@ TEST_F(PortsTest, N5306_ButWhatThePredecessorHadFoundIsSearchedFor) {
       if (!runs) OwnNetwork::run("ip link set dev own down");
     });
     ASSERT_EQ(state_of(0), runs ? pb::PortStates::BLIND : pb::PortStates::ABSENT);
-    EXPECT_EQ(reload().size(), runs ? 0 : 1);
+    const Nanos before = io::monotonic_now();
+    EXPECT_THAT(reload(), testing::ElementsAre(1));
+    const Nanos after = io::monotonic_now();
+    drain();
+    EXPECT_EQ(unwatched(1, Side::kIn, before, after), runs);
     OwnNetwork::run("ip link set dev own up");
     EXPECT_EQ(state_of(0), pb::PortStates::BLIND);
   }

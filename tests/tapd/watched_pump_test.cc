@@ -1,8 +1,10 @@
 #include <gmock/gmock.h>
 
+#include "lab/forward/inline_runtime.h"
 #include "os/temp_folder.h"
+#include "tap/reloading.h"
 #include "tap/tagger_settings.h"
-#include "tapd/handover.h"
+#include "tapd/tap_server.h"
 #include "tests/kernel/privilege.h"
 #include "tests/kernel/recording_sink.h"
 
@@ -49,7 +51,10 @@ class WatchedPumpTest : public kernel::InOwnNetwork {
 
   // Leaves a new pump with the chain set, which has yet to take over.
   std::jthread step_down() {
-    std::jthread leaving = await_successor(folder.path(), std::exchange(pump, nullptr), kEdition);
+    pump->close_sockets();
+    std::jthread leaving([old = std::move(pump), handover = *Handover::listen(folder.path())]() mutable {
+      EXPECT_TRUE(handover.await_successor({}) && handover.finish(*old, kEdition));
+    });
     open(true);
     EXPECT_TRUE(pump->set_chain(chain));
     sequence = 0;
@@ -222,11 +227,57 @@ TEST_F(WatchedPumpTest, N2762_ATapThatCatchesUpAfterEachNapShedsNothing) {
   EXPECT_THAT(logged, testing::Each(sent));
 }
 
+// The ring has far more than can be read in the 50 ms that a pull would wait.
+TEST_F(WatchedPumpTest, R810_AWitnessThatLeavesReadsItsRingFirst) {
+  constexpr size_t kSent = 200'000;
+  chain.mutable_functions(0)->add_allow("nat");
+  start();
+  for (size_t number = 0; number < kSent; ++number) send(kEnters, kernel::numbered_frame(number, 8));
+  pump->remove_chain(1);
+  EXPECT_EQ(pump->tap_stats().packets + pump->stats().kernel.ring.unlogged, kSent);
+}
+
 TEST_F(WatchedPumpTest, ASuccessorsLogHasEveryPacketOnce) { expect_a_whole_handover(); }
 
 TEST_F(WatchedPumpTest, ASuccessorsLogHasEveryPacketOnceUnderClsact) {
   io::OwnNetwork::run("tc qdisc add dev lo clsact");
   expect_a_whole_handover();
+}
+
+TEST_F(WatchedPumpTest, N7551_SomeProcessAnswersThroughoutAReload) {
+  lab::InlineRuntime runtime(1);
+  const auto open_server = [&](const std::string& address) {
+    runtime.serve_as(address);
+    std::unique_ptr<TapServer> server = std::move(*TapServer::open(runtime, {.role = tap::Role::kWitness,
+                                                                             .node = "tap",
+                                                                             .packet_listen = "127.0.0.1:0",
+                                                                             .return_listen = "127.0.0.1:0",
+                                                                             .folder = folder.path(),
+                                                                             .adds_clsact = true}));
+    server->set_chain(chain);
+    return server;
+  };
+  // The boot of its logs, or 0 if it asks for patience.
+  const auto boot_at = [&](const std::string& address) -> uint64_t {
+    std::optional<Result<std::string>> answer;
+    runtime.call(address, tap::kPull, tap::encode(tap::Pull{.session = ++sequence}), kSecond,
+                 [&](Result<std::string> bytes) { answer = std::move(bytes); });
+    while (!answer) runtime.turn();
+    EXPECT_TRUE(*answer || tap::is_being_reloaded(answer->error()));
+    return *answer ? tap::decode_pull_answer(**answer)->boot : 0;
+  };
+  const std::unique_ptr<TapServer> old = open_server("old");
+  const uint64_t boot = boot_at("old");
+  std::jthread leaving = old->step_down([] {});
+  const std::unique_ptr<TapServer> next = open_server("next");
+  EXPECT_EQ(boot_at("next"), 0);
+  EXPECT_EQ(boot_at("old"), boot);
+  bool has_taken_over = false;
+  next->take_over([&] { has_taken_over = true; });
+  while (!has_taken_over) runtime.turn();
+  leaving.join();
+  EXPECT_EQ(boot_at("old"), 0);
+  EXPECT_EQ(boot_at("next"), boot);
 }
 
 TEST_F(WatchedPumpTest, ASuccessorThatGetsNoLogsSaysUntilWhenItWasNotWatching) {

@@ -32,9 +32,10 @@ class Service {
 
   virtual void report(io::Metrics& metrics) = 0;
 
-  // The runtime has stopped, and another process is about to take the node's place. The thread, if there is
-  // one, hands over to that, and needs nothing of the service.
-  virtual std::jthread step_down() { return {}; }
+  // Another process is about to take the node's place. The thread, if there is one, hands over to that,
+  // unless it is asked to stop. The runtime must run until the thread calls `on_end`, and the service last
+  // until then.
+  virtual std::jthread step_down(const std::function<void()>& /*on_end*/) { return {}; }
 };
 
 // For AgentHooks::on_trust.

@@ -20,7 +20,7 @@ class TapNode final : public Service {
   const control::Agent& agent() const override { return agent_; }
   Status health() override;
   void report(io::Metrics& metrics) override;
-  std::jthread step_down() override { return server_->step_down(); }
+  std::jthread step_down(const std::function<void()>& on_end) override { return server_->step_down(on_end); }
 
  private:
   void set_cached_chains();

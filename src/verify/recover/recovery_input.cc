@@ -112,7 +112,7 @@ Bounds Recovery::end_logs(Nanos now) {
   for (Source& source : sources_) {
     if (source.left_at) continue;
     if (source.log.lives().empty()) write_off(index_of(source), ends.hi);
-    // A tap says that a retired log is complete only as far as it was last pulled.
+    // A tap of 0.7.0 says that a retired log is complete only as far as it was last pulled.
     const Nanos last_run =
         source.log.runs().empty() ? source.latest - kSecond : source.log.runs().back().bounds().lo;
     gaps_.add_blind(source.id, {std::max(source.log.through(), last_run), until + kSeam},

@@ -4,6 +4,7 @@
 #include "base/verdict_text.h"
 #include "lab/rig/network_rig.h"
 #include "ledger/write_check.h"
+#include "tap/reloading.h"
 #include "verify/limits.h"
 
 namespace cw::lab::instances_test {
@@ -271,6 +272,23 @@ TEST_F(Instances, P25_ANewOwnerWaitsForOneThatHasYetToHearOfTheMove) {
   for (const bool refuses : {false, true}) {
     EXPECT_EQ(drops_told_after_a_move(refuses, 4600 * kMillisecond), 10) << refuses;
     EXPECT_EQ(drops_told_after_a_move(refuses, 25 * kSecond), 0) << refuses;
+  }
+}
+
+TEST_F(Instances, N7551_AChainWaitsForOneThatIsBeingReloaded) {
+  taggers = 2;
+  for (const int stage : {0, kFirewall, kExit}) {
+    open(2, 1, 2, 200);
+    sim::Process& tap = rig->tap(stage, 1);
+    tap.program<SimTap>()->screen_pulls([&, until = tap.now() + 8 * kSecond](tap::Pull& /*pull*/) {
+      return tap.now() < until ? tap::being_reloaded() : Status();
+    });
+    for (int drop = 0; drop < 20; ++drop) {
+      rig->tamper({Kind::kDrop, std::max(stage, kFirewall)});
+      run(0.5);
+    }
+    EXPECT_EQ(findings().size(), 20) << stage;
+    EXPECT_THAT(blind_taps(), IsEmpty()) << stage;
   }
 }
 

@@ -79,7 +79,7 @@ TEST_P(AStandbyInAnOutage, V204_NorIfItLeftDuringTheOutage) {
   expect_all_told();
 }
 
-TEST_P(AStandbyInAnOutage, Open_N8001_ThatANewPathLeavesOutHidesNoEarlierDeed) {
+TEST_P(AStandbyInAnOutage, N8001_ThatANewPathLeavesOutHidesNoEarlierDeed) {
   for (const bool is_paused : {false, true}) {
     is_paused ? rig.verifier().pause() : rig.verifier().kill();
     tamper_for(8, deed);
@@ -96,7 +96,7 @@ TEST_P(AStandbyInAnOutage, Open_N8001_ThatANewPathLeavesOutHidesNoEarlierDeed) {
     rig.list(stage, {0, 1});
     run(10);
   }
-  EXPECT_NONFATAL_FAILURE(expect_all_told(), "hidden");
+  expect_all_told();
 }
 
 INSTANTIATE_TEST_SUITE_P(Stages, AStandbyInAnOutage, testing::Values(0, kFirewall, kExit));
