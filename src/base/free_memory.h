@@ -2,7 +2,8 @@
 
 namespace cw {
 
-// The allocator keeps freed pages for some seconds. This gives them back to Linux now.
+// The allocator gives freed pages back to Linux only after some seconds, and as a thread goes on allocating.
+// This does it now.
 void give_back_free_memory();
 
 }  // namespace cw

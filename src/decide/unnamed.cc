@@ -29,21 +29,24 @@ bool Unnamed::add_copies(uint64_t key, uint32_t copies) {
   return true;
 }
 
-bool Unnamed::try_to_pay(uint64_t way) {
-  const auto is_owed = [](const Debt& debt) { return debt.packets > 0; };
-  auto debt = std::ranges::find_if(debts_, [&](const Debt& each) { return is_owed(each) && each.way == way; });
-  if (debt == debts_.end()) debt = std::ranges::find_if(debts_, is_owed);
+bool Unnamed::try_to_pay(std::optional<uint64_t> way) {
+  const auto debt = std::ranges::find_if(
+      debts_, [&](const Debt& each) { return each.packets > 0 && each.way == way.value_or(each.way); });
   if (debt != debts_.end()) --debt->packets;
   return debt != debts_.end();
 }
 
-void Unnamed::pay(uint64_t way) { try_to_pay(way); }
+// Its envelope may have been changed. One that takes an entry has that entry's way, as its copies have.
+void Unnamed::pay(uint64_t way) {
+  if (!try_to_pay(way)) try_to_pay(std::nullopt);
+}
 
 void Unnamed::pay_by_twin(uint64_t key, const Debt& entry, bool in_filter) {
   if (const auto stream = streams_.find(key); stream != streams_.end()) {
     if (stream->second.paid >= stream->second.copies + checkpoints_) return;
     ++stream->second.paid;
-    return pay(entry.way);
+    try_to_pay(entry.way);
+    return;
   }
   if (!in_filter || !try_to_pay(entry.way) || streams_.size() >= kMostStreams) return;
   streams_[key] = {};
@@ -52,7 +55,8 @@ void Unnamed::pay_by_twin(uint64_t key, const Debt& entry, bool in_filter) {
   });
   if (debt == debts_.end()) {
     const Nanos hi = entry.hi + kDueTogether;
-    debt = debts_.insert(std::ranges::upper_bound(debts_, hi, {}, &Debt::hi), {entry.source, entry.way, entry.lo, hi});
+    debt = debts_.insert(std::ranges::upper_bound(debts_, hi, {}, &Debt::hi),
+                         {entry.source, entry.way, entry.lo, hi});
   }
   ++debt->packets;
   since_ = std::min(since_, entry.lo);
@@ -82,7 +86,8 @@ Nanos Unnamed::first_owed() const {
 // A class's key cannot be renamed, so what its copies may yet pay is let off.
 void Unnamed::rename() {
   for (const auto& [key, stream] : std::exchange(streams_, {})) {
-    for (uint32_t paid = stream.paid; paid < stream.copies + checkpoints_ && try_to_pay(0);) ++paid;
+    for (uint32_t paid = stream.paid; paid < stream.copies + checkpoints_ && try_to_pay(std::nullopt);)
+      ++paid;
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -12,29 +13,30 @@ namespace cw::decide {
 // The packets inside a hop that a checkpoint kept only by their number. A dead link holds 3 s of traffic, and
 // to save each of those would cost more than to carry it.
 //
-// Their names are in the hop's filter. Each exit that may be one of them pays one off, and what is left at their
-// limit is missing. The earliest limit is paid first, so no honest hop has any left.
+// Their names are in the hop's filter. Each exit that may be one of them pays one off, and what is left at
+// their limit is missing. The earliest limit is paid first, so no honest hop has any left.
 class Unnamed {
  public:
   struct Debt {
-    Source source;      // Of one of them.
-    uint64_t way = 0;   // Their envelopes' Rules::way.
-    Nanos lo = 0;       // They entered between these times.
+    Source source;     // Of one of them.
+    uint64_t way = 0;  // Their envelopes' Rules::way.
+    Nanos lo = 0;      // They entered between these times.
     Nanos hi = 0;
     uint32_t packets = 0;
     uint32_t altered = 0;  // So many extra packets have come out, each of the connection of one of them.
   };
 
-  // Those of one checkpoint, which are due together. No two are of one class, but for what add_copies() was told.
-  // So many of them may be the other halves of extra packets that count by themselves.
+  // Those of one checkpoint, which are due together. No two are of one class, but for what add_copies() was
+  // told. So many of them may be the other halves of extra packets that count by themselves.
   void add(std::span<const Debt> debts, uint64_t spoken_for);
   // So many of the next are of the class with that key. Returns false if they must not be owed.
   bool add_copies(uint64_t key, uint32_t copies);
 
   // An exit that may be one of them has found no entry.
   void pay(uint64_t way);
-  // Or it has taken `entry`, which may be its later copy. Then that is still inside, and is owed in its place,
-  // so a filter's mistake hides no drop. In a stream the debt would move on for good, so the next copy ends it.
+  // Or it has taken `entry`, which may be its later copy. Then that is still inside, and is owed in its
+  // place, so a filter's mistake hides no drop. In a stream the debt would move on for good, so the next copy
+  // ends it.
   void pay_by_twin(uint64_t key, const Debt& entry, bool in_filter);
 
   // Takes out those that entered before that time.
@@ -61,7 +63,7 @@ class Unnamed {
     uint32_t paid = 0;
   };
 
-  bool try_to_pay(uint64_t way);
+  bool try_to_pay(std::optional<uint64_t> way);
 
   std::vector<Debt> debts_;             // In the order of `hi`. Those that are paid stay until they are due.
   std::map<uint64_t, Stream> streams_;  // By key.

@@ -4,11 +4,28 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/asio/ip/address.hpp>
 #include <fstream>
 #include <sstream>
 
 namespace cw::io {
+namespace {
+
+// Each with the line of the process's status that says how much of it is taken.
+constexpr std::array<std::pair<std::string_view, std::string_view>, 2> kUlimits{
+    {{"Max data size", "VmData:"}, {"Max address space", "VmSize:"}}};
+
+size_t status_bytes(const std::filesystem::path& root, std::string_view name) {
+  std::ifstream status(root / "proc/self/status");
+  size_t kib = 0;
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with(name)) std::istringstream(line.substr(name.size())) >> kib;
+  }
+  return kib << 10;
+}
+
+}  // namespace
 
 bool is_loopback(const std::string& host) {
   return is_ip_address(host) ? boost::asio::ip::make_address(host).is_loopback() : host == "localhost";
@@ -45,10 +62,11 @@ size_t usable_memory(const std::filesystem::path& root) {
   }
   std::ifstream limits(root / "proc/self/limits");
   for (std::string line; std::getline(limits, line);) {
-    for (const std::string_view name : {"Max data size", "Max address space"}) {
+    for (const auto& [name, mapped] : kUlimits) {
       size_t limit = 0;
       if (line.starts_with(name) && std::istringstream(line.substr(name.size())) >> limit)
-        bytes = std::min(bytes, limit / kMappedForEachUsed);
+        bytes =
+            std::min(bytes, (limit - std::min(status_bytes(root, mapped), limit / 2)) / kMappedForEachUsed);
     }
   }
   return bytes;

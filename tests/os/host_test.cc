@@ -32,6 +32,10 @@ TEST(UsableMemory, N2925_StaysWithinAUlimit) {
                          "Max address space         unlimited            unlimited            bytes\n",
                          Sync::kNo));
   EXPECT_EQ(usable_memory(root.path()), 3'000'000);
+  // Q44: the limit also counts the stacks of its threads.
+  ASSERT_TRUE(
+      write_file(root.path() / "proc/self/status", "VmSize:\t 9000 kB\nVmData:\t 1000 kB\n", Sync::kNo));
+  EXPECT_EQ(usable_memory(root.path()), 2'488'000);
 }
 
 }  // namespace
