@@ -38,3 +38,9 @@ A block that turns up later takes its packets off the count or the estimate.
 ## Cost
 
 Edition 5's rule stays, in `released_coverage.cc`, since replicas of 0.7.0 must write the same rows. A chain of several taggers pays two bytes each time that its list turns to another.
+The time that an append takes was not measured.
+
+## Tests
+
+`DrawnCoverage` draws 40 chains of up to three taggers, with five faults each, against the real ledger and gateway. It plays the verifier itself, and keeps the traffic steady around each fault.
+The scripts in `tests/bugs/reports` have the real verifier. There a dead kernel tagger read 53.9% covered for a true 53.6%, and 56.7% for 56.3% after its return.

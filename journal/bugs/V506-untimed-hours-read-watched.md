@@ -13,4 +13,4 @@ Class: WRONG
 
 **Cost.** The lifetime total of a chain from before 0.7.0 has only `packet_coverage`.
 
-**Test.** `Coverage.V506_*` in `tests/ledger`, and `test_V506_*` in `tests/cli/page_truth_check.py`. The tester's script needs a build of 0.6.0, so it is not in `tests/bugs`.
+**Test.** `Coverage.V506_*` in `tests/ledger`, and `test_V506_*` in `tests/cli/page_truth_check.py`. `tests/released/check.py` checks the hours that earlier releases stored. The tester's script needs a build of 0.6.0, and was not run again.
