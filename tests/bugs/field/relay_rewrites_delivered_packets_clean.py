@@ -2,7 +2,7 @@
 
 Between namespaces of one server a packet keeps referring to that page, also while it waits in the receiver's socket.
 The function is a transparent relay with `normalize`, for its IP ids. The receiver reads five datagrams a second, of
-twenty. It must read what was sent, or those blocks not be clean. In the control the relay uses send(), which copies.
+twenty. It must read what was sent, and nothing be accused. In the control the relay uses send(), which copies.
 """
 
 import os
@@ -51,9 +51,7 @@ def check():
     jobs = ("fw", relay), ("server", read_slowly), ("client", trickle, 2, SERVER, 5001, 20)
     _, got, sent = beside_traffic(*jobs, seconds=10)
     wrong, seen = sum(data[:4] != struct.pack(">I", serial) for serial, data in enumerate(got)), observe()
-    is_doubted = any(verdict.get("contents") == "unknown" for verdict in seen.all)
-    stands = not seen.findings and not is_doubted if wrong else seen.findings
-    return stands, f"the receiver read {wrong} of {sent} datagrams with other bytes; {seen}"
+    return wrong or seen.findings, f"the receiver read {wrong} of {sent} datagrams with other bytes; {seen}"
 
 
 main(check)
