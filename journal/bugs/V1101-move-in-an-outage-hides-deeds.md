@@ -14,3 +14,5 @@ Class: CLEAN
 **Cost.** After such a move the blocks that were open read `no_evidence`, and that hop's drops of those 3 s are one stray with no connection. A stream of copies may have one drop let off.
 
 **Test.** `Outage.V1101_*`, `HeavyHarm.V1101_*` and `LongQueue.V1101_*`, and 10,000 random histories in `Histories.V1101_*`. `tests/bugs/limits/drain_in_an_outage_hides_deeds.py` told 300,006 of 300,006 drops and 274 of 274 changes.
+
+**Still failing.** `HeavyHarm.V1101_SoIsALinkThatAltersEveryPacket`: across a restart, 131,259 of 150,000 altered packets are told as changes, where it asks for 147,000. The cause is not traced.
