@@ -1,7 +1,7 @@
 # H308: A new `drop` or `send` selector hides 3 s of earlier drops and of later injections, and a new `nat` or `normalize` does so inside its function.
 
 Status: open
-Class: CAUTIOUS
+Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run.
 
@@ -17,3 +17,6 @@ Class: CAUTIOUS
 **Test.** `AChange.H308_*`; two of them hid 150 and 45 deeds without the fix. `HeldPackets.H308_*` plays an honest NAT through such changes. `AChange.Open_H308_*` shows the selectors.
 
 **Its class,** by a study (a model). All 23 hidden deeds of the test lie in `settings_changed` verdicts, of unknown contents.
+
+**Its class was CAUTIOUS** until a review of 144d76e4 (by a model, from reading). A change of selectors hides 3 s of earlier drops and 3 s of later injections, with no fault. Filed as needless doubt.
+Its plan, which is untried: Run the old core to the change and start the new one from its saved state, as a new key does, in place of a gap on each side.

@@ -1,7 +1,7 @@
 # H833: In capture files, a function with nat and normalize that alters every segment and shifts its numbers is told only as a few injections.
 
 Status: open
-Class: OTHER
+Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
 
@@ -26,3 +26,6 @@ A larger budget would only move the limit. To end the search at a nearly equal p
 **Weighed again,** and not built. An index of each packet's 16-byte blocks would make the search for a piece cheap, but takes about 60 entries a packet in a live witness too. Putting fewer packets inside would pass the script, and only move the limit to faster streams.
 
 **Its class,** by a study (a model). `verify` exits 1 and names the guilty function, with `modify` under `or`. The other 25 verdicts are unknown.
+
+**Its class was OTHER** until a review of 144d76e4 (by a model, from reading). In capture files, a function that alters all 400 segments and shifts their numbers is told as 11 to 23 injections.
+Its plan, which is untried: Index the packets inside by 16-byte blocks when reading files, where memory allows it.

@@ -1,7 +1,7 @@
 # K41: Six of 534,000 small histories fail the reference: among three events, a deed has no finding of its own, or has it under another kind or in a stray.
 
 Status: open
-Class: TEST
+Class: CLEAN
 
 **Found by.** The project's own list of known wrong answers.
 
@@ -36,3 +36,6 @@ of unknown contents without cause.
 **Test of what is open.** `OneHistory.Open_K41_*`.
 
 **Review of the two rules,** by a second model. Both hold. The first needs a told drop of the same connection on the same hop, and excuses no more than the gap's count. The second is only for a missing packet that has copies, within the 3 s for which it is awaited.
+
+**Its class was TEST** until a review of 144d76e4 (by a model, from reading). Six of 534,000 small histories leave a deed with no finding of its own, or under another kind. Filed as a gap of the tests.
+Its plan, which is untried: Trace the six histories in Teller, and teach the reference late_or_injected for the two that need only that.

@@ -1,6 +1,7 @@
 # K64: A stolen spare verifier may be given any chain's key, and a stolen ledger node has the authority's key.
 
-Status: limit
+Status: open
+Class: SECURITY
 
 **Found by.** The project's own documents admitted it.
 
@@ -26,3 +27,6 @@ that a server's "own chains" grow so, and the brief does not say that verifiers 
 
 **What is left is a limit.** This entry was "with no spare verifier, an edge server gets another's keys when that one's verifier fails", which is fixed. The title now has what remains. Some verifier must get a dead one's keys, and ledger nodes renew the others' certificates. Their own never expire. [The manual](../../docs/security.md) says what each theft gives.
 A model that reviewed 27175e74 classed it as a limit, from reading. A second read that the manual states it. It is a choice, and nobody has proved that no better answer exists.
+
+**Reopened** by a review of 144d76e4 (by a model, from reading). It was filed as: limit. A stolen spare gets the key of any chain that fails over, and keeps it after the chain has gone home (promise 10).
+Its plan, which is untried: Give a chain a new key whenever it leaves a spare, which no longer costs a gap, and let spares serve only a listed zone or set of chains.

@@ -1,7 +1,7 @@
 # K80: An overloaded inline tap loses about 40% of packets, far more than the excess.
 
 Status: open
-Class: OTHER
+Class: HARM
 
 **Found by.** The project's own documents.
 
@@ -23,3 +23,6 @@ left is speed. Other tenants' losses are K81, and false findings K23.
 **Reopened.** This entry was "an overloaded inline tap loses far more than the excess", with the status "not a bug". A model that reviewed 27175e74 found this left, in its own words and figures: An overloaded inline tap loses about 40% of packets, far more than the excess. Marked "not a bug". Not traced.
 
 **Its class,** by a study (a model). It is a matter of capacity. Each shed packet is counted, and in the model the loss stays within 1.4 times the excess.
+
+**Its class was OTHER** until a review of 144d76e4 (by a model, from reading). An overloaded inline tap loses about 40% of packets, far more than the excess. Filed as a smaller fault, but they are tenants' packets.
+Its plan, which is untried: Shed in the socket's filter, by tenant, before a datagram is read, now that each tenant has its own socket.

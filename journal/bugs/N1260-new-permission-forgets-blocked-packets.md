@@ -2,7 +2,7 @@
 
 Status: open
 
-Class: CAUTIOUS
+Class: CLEAN
 
 **Found by.** A reviewer (a model). Release 207f277 told it as `inject`.
 
@@ -17,3 +17,6 @@ So does one that loses `nat` and `may_drop` together. A tester (a model) saw 30 
 **Tried.** Keeping the former ties made the test pass, and accused honest functions in the simulator: [judging-by-time-of-entry.md](../judging-by-time-of-entry.md).
 
 **Test.** `HeldPackets.Open_N1260_OneThatLeavesTwiceAfterANewPermissionIsAnInjection`.
+
+**Its class was CAUTIOUS** until a review of 144d76e4 (by a model, from reading). After a NAT's permissions change, 30 of its 32 injections were only doubted, where an earlier release told all.
+Its plan, which is untried: Carry the witness's held packets over a change of permissions by the snapshot that reloads use, and judge each by the permissions under which it entered.

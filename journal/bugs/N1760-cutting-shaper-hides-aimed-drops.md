@@ -1,7 +1,7 @@
 # N1760: Aimed drops pass for congestion, up to what the queue lost of other traffic, and are then not pushed by default.
 
 Status: open
-Class: OTHER
+Class: WRONG
 
 **Found by.** A tester (a model), on the real programs.
 
@@ -27,3 +27,6 @@ Nothing more was built. A developer (a model) weighed two ways:
 **Test of what is open.** `QueueLossesTest.Open_N1760_*`, for merged frames.
 
 **Its class,** by a study (a model). Verdict, kind, hop and count are right. The label says only that a queue counted as many. That is from reading.
+
+**Its class was OTHER** until a review of 144d76e4 (by a model, from reading). Aimed drops pass for minor congestion, up to what the queue lost of other traffic, while an honest queue that drops merged frames reads as plain drops. Filed as a smaller fault.
+Its plan, which is untried: Have the tap name the frames that its queue drops, by the qdisc's tracepoint, and label only those.

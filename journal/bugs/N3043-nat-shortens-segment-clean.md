@@ -1,7 +1,7 @@
 # N3043: In capture files, a NAT that may drop can cut the end off a TCP segment, and its block is only unknown.
 
 Status: open
-Class: CAUTIOUS
+Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 74e59a0b.
 
@@ -23,3 +23,6 @@ A normalizer may cut, and then drop a piece, so nothing changes for it.
 `MergedDeeds.Open_N3043_*` demands the doubt, and is expected to fail for want of the finding.
 
 **Review of the tests,** by a second model. The finding is still demanded, as a failure that is expected, and the block must be unknown. The entry is open again, so nothing is hidden.
+
+**Its class was CAUTIOUS** until a review of 144d76e4 (by a model, from reading). In capture files, a NAT that may drop can cut the end off a TCP segment with no finding.
+Its plan, which is untried: Call a tied piece whose rest never leaves `modify` if no other packet that entered holds its bytes, which N3391's look-ahead can answer.

@@ -1,7 +1,7 @@
 # N3461: After one lost packet, a new key and then a new path, injections on any hop are shown as sequels with `packets: 0`.
 
 Status: open
-Class: OTHER
+Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 1b44f9ba, first in a random run of [the last check of the promises](../last-promise-check.md).
 
@@ -16,3 +16,6 @@ In the random run it lasted for about 30 s from the key, on every hop.
 **Test.** `tests/bugs/history/key_then_path_uncounts_injections.py`
 
 **Its class,** by a study (a model). The verdict is `tampered`, with the right kind and hop. Only `packets` is low, and the manual calls a sequel a possible deed of its own.
+
+**Its class was OTHER** until a review of 144d76e4 (by a model, from reading). After one lost packet, a new key and a new path, injections on every hop read `packets: 0` for 30 s.
+Its plan, which is untried: Give Leftovers both names of a packet that went missing under the former key, and limit the doubt to its hop.

@@ -1,7 +1,7 @@
 # N4300: In a few simulated seeds in 100,000, a deed beside a tap's overflow is only doubted, where the audit wants a finding.
 
 Status: open
-Class: CAUTIOUS
+Class: CLEAN
 
 **Found by.** The sweeps of [U13](U13-27-100-000-fresh-simulated.md). A developer (a model) read the verdicts of the three seeds that still show it, and did not trace the core.
 
@@ -16,3 +16,6 @@ Nothing harmed is vouched for, and no honest hop is accused. Either the overflow
 **Test.** `Simulations.Open_N4300_*`, which is expected to fail.
 
 **[A later sweep](../a-hundred-thousand-seeds.md)** had none beside an overflow in 91,000 seeds. In 7200000002468, on ebd9b0e1, an injection that waited in a paused witness has no finding, and its time reads `no_evidence` after three moves. It was not traced.
+
+**Its class was CAUTIOUS** until a review of 144d76e4 (by a model, from reading). In a few simulated seeds in 100,000, a deed beside an overflow or after moves gets no finding.
+Its plan, which is untried: Trace the three seeds, beginning with whether an overflow's count outlives its shadow, and turn each into a played story.

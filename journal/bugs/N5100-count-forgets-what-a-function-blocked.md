@@ -1,6 +1,6 @@
 # N5100: For 33 s after a chain was counted, an injection inside a function that may drop is only doubted if its witness has just begun, or has no room for the names.
 
-Status: limit
+Status: open
 Class: CLEAN
 
 **Found by.** A developer (a model), in mending [N4150](N4150-count-misses-some-drops.md), of which it is the last row. Its title was then true of every such injection.
@@ -30,3 +30,6 @@ Class: CLEAN
 **Checked** by a reviewer (a model) that wrote none of it. Both proofs hold. The second shows only that some rate must be excused: 23,000 packets/s is a choice, and more memory would raise it. Each case needs a witness's own trouble and a count together.
 
 **Test.** `CoarseFunctions.N5100_*`, `LateFirewall.*`, `OldPackets.N5100_*`, `OldNames.*`. `OldNames.N5100_NoneIsListedSoonAfterAStartOrALapse` and `OldNames.N5100_ABusyFunctionsWitnessBecomesSureAgain` have both sides of the two limits.
+
+**Reopened** by a review of 144d76e4 (by a model, from reading). It was filed as: limit. 2 MB of names serve 23,000 packets/s, so a faster firewall can inject with only a doubt for 390 s (at 150,000) or far longer, where the brief allows 33 s. One flood supplies both the miss and the count.
+Its plan, which is untried: Size the witness's filter of old names by the chain's rate (3 bytes a name, as the core's), and hand a count's names on to the next core.

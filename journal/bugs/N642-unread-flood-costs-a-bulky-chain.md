@@ -1,7 +1,7 @@
 # N642: a flood at a kernel tap that is paused, or a burst that just fits its ring, can cost another tenant's bulky chain records
 
 Status: open
-Class: CAUTIOUS
+Class: CLEAN
 
 **Found by.** A developer (a model), as what is left of [N541](N541-flood-costs-a-bulky-chain.md).
 
@@ -33,3 +33,6 @@ Equal parts would end the symptom by making every chain lose those records alway
 **Test.** `WatcherTest.Open_N642_AFloodCostsABulkyChainNoRecords`, which was N541's.
 
 **Cost.** None.
+
+**Its class was CAUTIOUS** until a review of 144d76e4 (by a model, from reading). While a tap is paused or busy, one tenant's flood costs another tenant's bulky chain its records, so drops there are only excused (promise 9).
+Its plan, which is untried: Keep a reserve of the ring for each active tenant, and write only digests once a chain has used its share.

@@ -1,7 +1,7 @@
 # N7452: while a ledger leader's or a gateway's clock is slewed by 5% or more, healthy quiet chains read as behind
 
 Status: open
-Class: CAUTIOUS
+Class: LATE
 
 **Found by.** A tester (a model), in simulated time. A chain was always complete up to 1.5 s ago, and was read about 930 times in 20 s.
 
@@ -18,3 +18,6 @@ A gateway dates a moment from a reading at least 1 s before it, so what the lead
 **Fix.** None. From one pair of readings a slew looks like a short standstill, which must make ages older.
 
 **Test.** `SlewedClock.Open_N7452_*`.
+
+**Its class was CAUTIOUS** until a review of 144d76e4 (by a model, from reading). While a leader's or gateway's clock is slewed by 5% or more, which chrony's defaults allow, healthy chains read as behind (promise 6).
+Its plan, which is untried: Estimate a clock's rate from several readings, and take only a jump against that rate for a standstill.

@@ -1,7 +1,7 @@
 # U16: For about 30 s after an upgrade, a lost core or a move under tampering, real deeds are shown as sequels with packets: 0 and not counted.
 
 Status: open
-Class: OTHER
+Class: WRONG
 
 **Found by.** A model that listed what the documents and tests of 27175e74 admit. What follows is from its list, and is not our own run.
 
@@ -18,3 +18,6 @@ But the filters lost their names at a renaming, so in 10 of the `Histories` a ne
 `Overflow.WithOneDropInIt*` must then expect a counted injection.
 
 **Its class,** by a study (a model). The verdict is `tampered`, with the right kind and hop. Only `packets` is low, and the manual calls a sequel a possible deed of its own. That is from reading.
+
+**Its class was OTHER** until a review of 144d76e4 (by a model, from reading). For 30 s after many losses and a move or an upgrade, real deeds read `packets: 0`. Filed as a smaller fault, but it is a miscount.
+Its plan, which is untried: Keep Matching's forgotten_to_ for each hop, and put forgotten names, under both keys, into a filter, so that only a packet which may be one of them is a sequel.

@@ -1,7 +1,7 @@
 # U7: A function that may hold very many packets can inject with only a doubt for 30 s, after a move or a new key.
 
 Status: open
-Class: CAUTIOUS
+Class: CLEAN
 
 **Found by.** A model that listed what the documents and tests of 27175e74 admit. What follows is from its list, and is not our own run.
 
@@ -16,3 +16,6 @@ A move with a trimmed checkpoint excuses injections for 6 s after a gap, and for
 **Test of what is open.** `Firewall.Open_U7_*`.
 
 **Its class,** by a study (a model). The extra packet is doubted, for 33 s at most, and never clean. That is from reading.
+
+**Its class was CAUTIOUS** until a review of 144d76e4 (by a model, from reading). After a move or a new key (above about 30,000 packets/s), a firewall can inject for 30 s with only a doubt.
+Its plan, which is untried: Keep a key's overlap until the filters have expired while new ones take both names, and let a checkpoint's filters grow with the rate.
