@@ -39,12 +39,13 @@
 // which the first answer of a session has. With bit 5 each news is followed by a `var`: how far short of
 // 1,600 bytes the longest datagram is that an inline tap's links take. The verifier gives the chain's least
 // to its taggers. With bit 3 each news is then followed by `[tally]`. A subscription asks for tallies with a
-// `tallying` of marks + 1, and then var (most names * 2 + by the former key too).
+// `tallying` of marks + 1 (+ 32 with accesses), and then var (most names * 2 + by the former key too).
 //
-//   tally      = u8 (1 evicted, 2 tied, 4 twice: by the former key too), var aliases, [var packets, ago
-//   first, ago last],
+//   tally      = u8 (1 evicted, 2 tied, 4 twice: by the former key too, 16 with accesses), var aliases, [var
+//   packets, ago first, ago last],
 //                and unless evicted: name for each packet, alike until all are covered, u8 has aliases, u56
-//                alias for each packet?, [u56 header, u56 as on a routed link], ties?
+//                alias for each packet?, [u56 header, u56 as on a routed link], ties?,
+//                u32 access for each packet?
 //   name       = u56 digest, u8 marks
 //   alike      = var (packets * 16 + harmed * 8 + unentered * 4 + health), var (envelope xor the last one)
 //
@@ -68,6 +69,8 @@
 // - 6, 7 | Unless mirrored, the number of runs; 3 means that a `var` count follows
 namespace cw::tap {
 namespace {
+
+constexpr uint64_t kWithAccesses = uint64_t{2} * kBackMark;
 
 // Bytes after a message's last field are passed over, so a release may add fields there and keep this.
 constexpr uint8_t kVersion = 6;
@@ -354,7 +357,7 @@ std::string encode(const Pull& pull) {
     write_position(out, position);
     out.varint(position.settings_version + 1U);
     const std::optional<Tallying>& tallying = position.tallying;
-    out.varint(tallying ? tallying->marks + 1 : 0);
+    out.varint(tallying ? tallying->marks + 1 + (tallying->accesses ? kWithAccesses : 0) : 0);
     if (tallying) out.varint(uint64_t{tallying->most} * 2 + (tallying->formers ? 1 : 0));
   });
   write_list(out, pull.release, [&](const Release& position) { write_position(out, position); });
@@ -387,9 +390,10 @@ Result<Pull> decode_pull(std::string_view bytes) {
     auto position = read_position<Subscribe>(in);
     position.settings_version = in.varint() - 1;
     const uint64_t tallying = in.varint();
-    if (tallying > uint64_t{2} * kBackMark) in.fail();
+    if (tallying > 2 * kWithAccesses) in.fail();
     if (const uint64_t most = tallying != 0 ? in.varint() : 0; tallying != 0)
-      position.tallying = {static_cast<Marks>(tallying - 1), static_cast<uint32_t>(most / 2), most % 2 == 1};
+      position.tallying = {static_cast<Marks>((tallying - 1) % kWithAccesses),
+                           static_cast<uint32_t>(most / 2), most % 2 == 1, tallying > kWithAccesses};
     if (tallying != 0 && position.tallying->most == 0) in.fail();
     return position;
   });

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "tap/access.h"
 #include "tap/run_codec.h"
 #include "tap/steering.h"
 
@@ -11,7 +12,7 @@ namespace {
 constexpr Nanos kOldestTally = Nanos{1} << 57;
 constexpr Nanos kNewestTally = 60 * kSecond;  // A tap goes on logging while it answers.
 
-enum TallyFlag : uint8_t { kIsEvicted = 1, kIsTied = 2, kHasFormer = 4, kIsMarked = 8 };
+enum TallyFlag : uint8_t { kIsEvicted = 1, kIsTied = 2, kHasFormer = 4, kIsMarked = 8, kHasAccesses = 16 };
 
 // Of a Tally or its Former.
 void write_packets(Writer& out, const auto& tally) {
@@ -114,12 +115,16 @@ Tally Tally::of(Run run, const PackedPackets& packets, Tallying wanted) {
     alike_of(run, packet, packet.envelope).add_to(tally.envelopes);
   }
   tally.stretches.push_back(open);
+  tally.accesses.resize(wanted.accesses ? packets.size() : 0);
+  for (size_t index = 0; index < tally.accesses.size(); ++index)
+    tally.accesses[index] = Access::of(packets.connection(index)).print();
   return tally;
 }
 
 void write_tally(Writer& out, const Tally& tally, Nanos now) {
   out.fixed((tally.is_evicted() ? kIsEvicted : 0) | (tally.ties.empty() ? 0 : kIsTied) |
-                (tally.former.names.empty() ? 0 : kHasFormer) | (tally.marked.empty() ? 0 : kIsMarked),
+                (tally.former.names.empty() ? 0 : kHasFormer) | (tally.marked.empty() ? 0 : kIsMarked) |
+                (tally.accesses.empty() ? 0 : kHasAccesses),
             1);
   out.varint(tally.aliases);
   out.varint(tally.stretches.size());
@@ -132,6 +137,7 @@ void write_tally(Writer& out, const Tally& tally, Nanos now) {
   if (!tally.is_evicted()) write_packets(out, tally);
   if (!tally.former.names.empty()) write_packets(out, tally.former);
   if (!tally.ties.empty()) tally.ties.write(out);
+  for (const uint32_t access : tally.accesses) out.fixed(access, sizeof access);
 }
 
 Tally read_tally(Reader& in, Nanos now) {
@@ -153,7 +159,8 @@ Tally read_tally(Reader& in, Nanos now) {
     tally.stretches.push_back(stretch);
   }
   if (tally.stretches.empty() ||
-      (flags == kIsEvicted ? tally.stretches.size() > 1 : (flags & ~(kIsTied | kHasFormer)) != 0))
+      (flags == kIsEvicted ? tally.stretches.size() > 1
+                           : (flags & ~(kIsTied | kHasFormer | kHasAccesses)) != 0))
     in.fail();
   if (in.ok() && (head & kIsMarked) != 0) tally.marked = read_marked(in, tally.stretches.back().last);
   for (const Marked& frame : tally.marked) {
@@ -163,6 +170,8 @@ Tally read_tally(Reader& in, Nanos now) {
   read_packets(in, packets, tally);
   if ((flags & kHasFormer) != 0) read_packets(in, packets, tally.former);
   if ((flags & kIsTied) != 0) tally.ties = Ties::read(in, packets, kMaxListed);
+  if ((flags & kHasAccesses) != 0 && in.ok()) tally.accesses.resize(packets);
+  for (uint32_t& access : tally.accesses) access = static_cast<uint32_t>(in.fixed(sizeof access));
   return tally;
 }
 

@@ -15,6 +15,7 @@ struct Tallying {
   Marks marks = 0;             // Those of each packet's (tap/steering.h) that it needs.
   uint32_t most = UINT32_MAX;  // Names in one answer, but for the run that passes it.
   bool formers = false;        // Also by the key before, where the tap has that.
+  bool accesses = false;       // From edition 6.
 
   bool operator==(const Tallying&) const = default;
 };
@@ -68,7 +69,7 @@ struct Tally {
 
   bool is_evicted() const { return names.empty() && stretches.front().packets > 0; }
   size_t weight() const {
-    return 1 + names.size() + stretches.size() + envelopes.size() +
+    return 1 + names.size() + accesses.size() / 2 + stretches.size() + envelopes.size() +
            2 * (ties.size() + routed.size() + marked.size()) + alias_names.size() +
            former.alias_names.size() + former.names.size() + former.envelopes.size() +
            2 * former.routed.size();
@@ -81,8 +82,9 @@ struct Tally {
   uint32_t aliases = 0;              // A tap above may have logged so many with other digests.
   std::vector<Digest> alias_names;   // Those, for each packet or for none. It is 0 if that has none.
   Ties ties;
-  std::vector<Marked> marked;  // As in the run.
-  Former former;               // Empty unless it is wanted, and the tap has it for every packet.
+  std::vector<Marked> marked;      // As in the run.
+  std::vector<uint32_t> accesses;  // If they are wanted: each packet's Access::print().
+  Former former;                   // Empty unless it is wanted, and the tap has it for every packet.
 
   bool operator==(const Tally&) const = default;
 };

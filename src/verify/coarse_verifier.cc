@@ -72,6 +72,7 @@ CoarseVerifier::CoarseVerifier(const recover::Span& span, const Checkpoint& save
     if (span.lacks_instances(source.id.point))
       for_each_hop(source, kBoth, [](Hop& hop) { hop.transit.reset(); });
   }
+  watch_switched_links(span.chain(), bytes);
 }
 
 // A function's table has the permissions that all the settings give it. The others are weighed by their time.
@@ -285,6 +286,9 @@ void CoarseVerifier::add(size_t index, tap::Tally tally, Nanos offset, Nanos err
           Tallied::take(std::span(tally.former.names).subspan(first, listed.packets), former_envelopes),
           tally.former.routed};
     }
+    if (!tally.accesses.empty())
+      stretch.accesses.assign(tally.accesses.begin() + first,
+                              tally.accesses.begin() + first + listed.packets);
     const auto part_of = [&](std::span<const Digest> all) {
       return all.empty() ? std::vector<uint64_t>()
                          : std::vector(all.begin() + first, all.begin() + first + listed.packets);
@@ -532,6 +536,7 @@ void CoarseVerifier::tell(const Found& found, Stray& stray) {
     Finding finding = finding_of(found);
     (are_sequels ? finding.sequels : finding.packets) = count;
     finding.congestion = congestion;
+    finding.switched &= !congestion;
     if (count > 0) stray.notes.add(std::move(finding));
   };
   told_drops_.add(ToldDrops::key_of(found.hop, deeds.kind == Kind::kDrop ? Kind::kDrop : Kind::kInject),

@@ -39,6 +39,7 @@ class CoarseVerifier {
   static bool can_follow(const recover::Span& span, const Checkpoint& saved);
 
   Marks marks_of(size_t index) const { return sources_[index].wanted.marks; }
+  bool wants_accesses(size_t index) const { return sources_[index].wanted.accesses; }
   bool wants_formers() const { return keys_.are_several(); }
 
   void start(size_t index, const tap::LogStart& start, Nanos offset, Nanos error);
@@ -113,12 +114,13 @@ class CoarseVerifier {
 
   // Packets of one log, on their way into the count.
   struct Stretch {
-    size_t weight() const { return own.packets.weight() + former.packets.weight(); }
+    size_t weight() const { return own.packets.weight() + former.packets.weight() + accesses.size() / 2; }
 
     Time time;
     Named own;
     Named former;
-    std::shared_ptr<Inner> inner;  // Unless they have the same names there.
+    std::vector<uint32_t> accesses;  // At an end of a switched link.
+    std::shared_ptr<Inner> inner;    // Unless they have the same names there.
   };
 
   struct Source {
@@ -161,6 +163,7 @@ class CoarseVerifier {
     Allowances injections;   // For the packets that entered unlogged, so these make a shadow.
     Allowances old_packets;  // Likewise for those from before its logs, unless a witness rules that out.
     Allowances told_injections;
+    std::optional<RecentNames> passed;  // On a switched link: the accesses that have lately come out.
     Allowances second_halves;  // The drops that may be sequels of what a core has told, or will tell.
   };
 
@@ -216,6 +219,8 @@ class CoarseVerifier {
 
   // coarse_verifier_marks.cc has these.
   void add_marks(const Source& source, tap::Tally& tally, Nanos offset, Nanos error);
+  void watch_switched_links(const pb::Chain& chain, size_t bytes);
+  void note_refusable(const Source& source, Stretch& stretch);
   void note_copies(const Source& exit, const Stretch& stretch);
   bool take_copy(const Source& exit, const Stretch& stretch, size_t place);
   std::optional<uint8_t> note_of_extra(const Source& source, Time time, uint64_t name, bool is_copy);

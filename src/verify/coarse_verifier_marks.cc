@@ -1,4 +1,6 @@
 // How a CoarseVerifier goes by the taps' marks. A frame takes its mark through a hop in its name's note.
+#include "base/stages.h"
+#include "tap/marking.h"
 #include "verify/coarse_verifier.h"
 
 namespace cw::verify {
@@ -12,6 +14,9 @@ constexpr int kLossAt = std::countr_zero(unsigned{2 * kBackMark});
 constexpr uint8_t kUnlisted = 7;  // There was no room for its mark.
 constexpr uint8_t kHasLabel = 6;
 constexpr uint8_t kCopied = 5;  // Another instance of the exit has had it.
+// And an entry's this, if its link is switched and has not lately passed that client's use of its service.
+constexpr uint8_t kRefusable = 5;
+constexpr Nanos kPassesKept = kSecond;  // Or up to twice that.
 static_assert(kLossAt == 5 && static_cast<uint8_t>(Loss::kTalk) < kCopied);
 
 }  // namespace
@@ -31,6 +36,48 @@ void CoarseVerifier::add_marks(const Source& source, tap::Tally& tally, Nanos of
   for (uint64_t& name : tally.names) {
     if (const auto note = notes.find(name & kDigestMask); note != notes.end())
       name |= note->second << (decide::Transit::kNoteAt + kLossAt);
+  }
+}
+
+// A tap of edition 5 cannot say which service a packet is of, so no drop earns a label then.
+void CoarseVerifier::watch_switched_links(const pb::Chain& chain, size_t bytes) {
+  constexpr size_t kBytesForAWord = 256;
+  constexpr size_t kFewestWords = 1 << 11;
+  if (stated_edition(chain.edition()) < tap::kMarkingEdition) return;
+  for (Source& source : sources_) {
+    for (int marks = 0; source.id.point % 2 == 0 && marks <= source.wanted.marks; ++marks) {
+      const uint32_t hops = (marks & ~source.wanted.marks) == 0 ? hops_after(source, marks) : 0;
+      const int link = std::bit_width(hops) - 1;  // The others lead to mirrors.
+      const bool back = (marks & kBackMark) != 0;
+      if (hops == 0 || !layout_.faces(source.id, back) || !layout_.is_switched(link, source.id.point, back))
+        continue;
+      source.wanted.accesses = true;
+      hops_[link].passed.emplace(kPassesKept, std::max(bytes / kBytesForAWord, kFewestWords));
+    }
+  }
+  for (Source& source : sources_)
+    source.wanted.accesses |= source.id.point % 2 == 1 && hops_[source.id.point - 1].passed;
+}
+
+// A count has no names of what is missing, so it must decide as a packet enters.
+void CoarseVerifier::note_refusable(const Source& source, Stretch& stretch) {
+  constexpr uint64_t kNote = uint64_t{kRefusable} << (decide::Transit::kNoteAt + kLossAt);
+  if (source.id.point % 2 == 1) return;
+  std::optional<uint8_t> last_note;
+  const RecentNames* passed = nullptr;
+  for (size_t each = 0; each < stretch.accesses.size(); ++each) {
+    uint64_t& name = stretch.own.packets.names[each];
+    const auto note = static_cast<uint8_t>(name >> decide::Transit::kNoteAt);
+    if (note >> kLossAt != 0) continue;
+    if (std::exchange(last_note, note) != note) {
+      const int link = std::bit_width(hops_after(source, note)) - 1;
+      const bool is_switched = link >= 0 && hops_[link].passed &&
+                               layout_.is_switched(link, source.id.point, (note & kBackMark) != 0);
+      passed = is_switched ? &*hops_[link].passed : nullptr;
+    }
+    if (passed == nullptr || passed->may_have(stretch.accesses[each])) continue;
+    name |= kNote;
+    if (stretch.former.key != 0) stretch.former.packets.names[each] |= kNote;
   }
 }
 
@@ -75,6 +122,7 @@ bool CoarseVerifier::weigh_marks(size_t index, Deeds& deeds) {
   if (deeds.kind != Kind::kDrop) return deeds.kind == Kind::kInject && (mark == kHasLabel || mark == kCopied);
   if (!Layout::is_function(index))
     deeds.packets -= marked_.answers().lose_any({deeds.time.lo, deeds.time.hi}, deeds.packets);
+  if (mark == kRefusable) return hops_[index].passed.has_value();
   const Excuse excuse =
       marked_.for_loss(static_cast<int>(index), {}, mark == kUnlisted ? Loss::kUnexcused : Loss{mark});
   if (excuse.kind == Excuse::kFree || excuse.kind == Excuse::kDoubted) deeds.packets = 0;

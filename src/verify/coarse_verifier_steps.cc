@@ -13,12 +13,15 @@ size_t CoarseVerifier::step() {
   exit_copies_.advance(now_);
   for (size_t index = 0; index < hops_.size(); ++index) {
     if (hops_[index].transit) hops_[index].transit->advance(now_, deeds_);
+    if (hops_[index].passed) hops_[index].passed->advance(now_);
     weigh(index);
   }
   for (Source& source : sources_) {
     for (; source.entered < source.waiting.size() && source.waiting[source.entered].time.lo <= now_;
-         ++source.entered)
+         ++source.entered) {
+      note_refusable(source, source.waiting[source.entered]);
       enter(source, source.waiting[source.entered]);
+    }
   }
   size_t names = 0;
   Nanos left_through = now_;
@@ -132,6 +135,8 @@ void CoarseVerifier::leave(const Source& source, const Stretch& stretch) {
   const size_t index = source.id.point - 1;
   Hop& hop = hops_[index];
   if (!hop.transit) return;
+  for (size_t each = 0; hop.passed && each < stretch.accesses.size(); ++each)
+    hop.passed->add(stretch.accesses[each]);
   const bool is_function = Layout::is_function(index);
   const uint8_t instance = is_function ? source.id.instance : 0;
   excuse_unnamed(hop, instance, stretch);
@@ -247,7 +252,8 @@ size_t CoarseVerifier::bytes_held() const {
   constexpr size_t kWaitingNameBytes = 2 * sizeof(uint64_t);  // With its state.
   size_t bytes = marked_.bytes() + exit_copies_.bytes();
   for (const Source& source : sources_) bytes += source.names_waiting * kWaitingNameBytes;
-  for (const Hop& hop : hops_) bytes += hop.transit ? hop.transit->bytes() : 0;
+  for (const Hop& hop : hops_)
+    bytes += (hop.transit ? hop.transit->bytes() : 0) + (hop.passed ? hop.passed->bytes() : 0);
   return bytes;
 }
 

@@ -83,11 +83,33 @@ std::optional<std::optional<Connection>> Given::name_in_runs(Tag tag, Nanos reac
   return std::optional<Connection>();
 }
 
+Nanos Given::survey(Nanos from, PointLog& log) {
+  Nanos awaited = kForever;
+  const Run* first = reaching(from);
+  for (size_t index = first == nullptr ? runs_.size() : first - runs_.begin(); index < runs_.size();
+       ++index) {
+    Run& run = runs_[index];
+    if (run.for_services == Asked::kNot && run.end > run.place) {
+      run.for_services =
+          services_.admits(run.bounds.lo, run.end - run.place) ? Asked::kWaiting : Asked::kGone;
+      if (run.for_services == Asked::kWaiting && run.for_names != Asked::kWaiting) log.ask_details(run.id);
+    }
+    if (run.for_services == Asked::kWaiting) awaited = std::min(awaited, run.bounds.lo);
+  }
+  return awaited;
+}
+
 void Given::answer(const tap::Evidence& evidence, const PointLog& log) {
   for (uint32_t life = 0; life < log.lives().size(); ++life) {
     const RunId id{life, evidence.question.run};
     Run* run = std::ranges::lower_bound(runs_, id, {}, &Run::id);
     if (log.log_of(id) != evidence.question.log || run == runs_.end() || run->id != id) continue;
+    if (run->for_services == Asked::kWaiting) {
+      run->for_services = Asked::kAnswered;
+      for (const tap::Detail& packet : evidence.details)
+        services_.add_pass(tap::Access::of(packet.connection), packet.sighting.time + run->offset);
+      if (run->for_names == Asked::kNot) continue;
+    }
     run->for_names = Asked::kAnswered;
     for (const tap::Detail& packet : evidence.details) {
       remember(packet, run->bounds.hi);

@@ -5,6 +5,7 @@
 #include "base/prefetch_objects.h"
 #include "decide/core.h"
 #include "permit/recent_table.h"
+#include "verify/recover/passed_services.h"
 #include "verify/recover/point_log.h"
 
 namespace cw::recover {
@@ -18,7 +19,9 @@ class Given {
     Bounds bounds;
     decide::Place place = 0;  // Of its first sighting, and after its last.
     decide::Place end = 0;
+    Nanos offset = 0;  // From its tap's clock to the timeline, at the least.
     PointLog::Asked for_names = PointLog::Asked::kNot;
+    PointLog::Asked for_services = PointLog::Asked::kNot;  // kGone if it is left out of the sample.
   };
 
   void add(const Run& run) { runs_.push(run); }
@@ -39,10 +42,14 @@ class Given {
   std::optional<std::optional<Connection>> name(Tag tag, Bounds time, PointLog& log);
   void answer(const tap::Evidence& evidence, const PointLog& log);
 
+  // Fetches the runs from that time on for services(). Returns when the first begins that is still awaited.
+  Nanos survey(Nanos from, PointLog& log);
+  PassedServices& services() { return services_; }
+
   // Forgets all connections, unless one was remembered at that time or later.
   void forget_names_before(Nanos time);
   size_t names_bytes() const { return connections_.bytes(); }
-  size_t bytes() const { return 2 * runs_.size() * sizeof(Run) + names_bytes(); }
+  size_t bytes() const { return 2 * runs_.size() * sizeof(Run) + names_bytes() + services_.bytes(); }
 
  private:
   void pop();
@@ -51,6 +58,7 @@ class Given {
                                                         PointLog& log);
 
   verify::Fifo<Run> runs_;
+  PassedServices services_;
   // What name() has asked for. It lasts as long as its run, since answers about a long backlog come at once.
   std::map<std::pair<RunId, Tag>, std::optional<Connection>> wanted_;
   packet::RecentTable<Connection> connections_{decide::kStallLimit};  // By their tags.

@@ -23,6 +23,31 @@ Nanos Recovery::sent_by(const decide::Packet& packet) const {
   return run != nullptr ? run->bounds.hi : kLongAgo;
 }
 
+Nanos Recovery::survey(decide::Source entry, Nanos from) {
+  const Source* source = find(entry);
+  Nanos through = kForever;
+  for (size_t index = 0; source != nullptr && index < source->below.size(); ++index) {
+    Source& end = *source->below[index];
+    if (!end.is_silent())
+      through = std::min(through, end.given.survey(from - PassedServices::kMemory, end.log));
+  }
+  return through;
+}
+
+void Recovery::note_drop(const decide::Seen& entry, const Connection& name) {
+  const Source* source = find(entry.source);
+  if (source == nullptr) return;
+  for (Source* end : source->below)
+    end->given.services().add_drop(tap::Access::of(name), {entry.lo, entry.hi});
+}
+
+bool Recovery::passes_in_part(const decide::Seen& entry, const Connection& name) {
+  const Source* source = find(entry.source);
+  return source != nullptr && std::ranges::any_of(source->below, [&](Source* end) {
+           return end->given.services().passes_in_part(tap::Access::of(name), {entry.lo, entry.hi});
+         });
+}
+
 bool Recovery::may_be_unnamed(const decide::Seen& extra, const std::optional<Connection>& name) const {
   const std::optional<size_t> index = index_of(extra.source);
   if (!index || extra.source.point % 2 == 1) return false;

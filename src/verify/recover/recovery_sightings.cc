@@ -70,7 +70,8 @@ void Recovery::give_run(Source& source, Rebuilder::Result result, decide::Core& 
     if (!packets_.traces.empty()) packets_.slices.push_back(Slice::of(std::exchange(packets_.traces, {})));
   }
   if (had < count && !briefs) core.add(source.id, std::span(packets_.sightings).subspan(had));
-  source.given.add({run.id, {bounds.lo, sent_by(source, bounds.hi)}, place, place + count});
+  source.given.add(
+      {run.id, {bounds.lo, sent_by(source, bounds.hi)}, place, place + count, run.offset - run.error});
 
   pass_up(source, packets_.slices, bounds);
   if (point == 0) note_sent(source, result);
