@@ -180,6 +180,12 @@ void Watcher::hear_audit(const Auditor::News& news, Sink& sink) {
   for (const auto& [interface, far_ends] : news.far_ends) {
     for (const Auditor::FarEnd& far_end : far_ends) hear_far_end(interface, far_end);
   }
+  for (const auto& [interface, since] : news.unread) {
+    for (const auto& [id, spot] : holders_at(interface, Point::Direction::kTx)) {
+      if (const auto port = guest_at(id, spot.hook); !port.empty())
+        sink.add_lapse({Lapse::Kind::kSendFailed, id.second, since, now, 0, id.first, port});
+    }
+  }
   for (const Auditor::Bypass& bypass : news.bypasses) {
     for (const auto& [id, spot] : holders_at(bypass.interface, bypass.direction)) {
       const Error why =

@@ -221,7 +221,7 @@ struct Detail {
 struct Lapse {
   enum class Kind : uint8_t {
     kOverflow,      // `packets` reached the socket of `side` in this time, and were never received.
-    kSendFailed,    // `packets` logged on `side` in this time could not be sent on.
+    kSendFailed,    // `packets` logged on `side` in this time could not be sent on. 0: a port was unread.
     kStall,         // Packets that were logged or waiting in this time were sent on as late as `to`.
     kUnlogged,      // `packets` passed `side` in this time, and are in no run.
     kDoubt,         // Others may have done so, and the tap does not know whose. It excuses `packets`.

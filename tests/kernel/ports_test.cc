@@ -403,6 +403,20 @@ TEST_F(PortsTest, V406_WhatATapDeviceLogsForItsNextGuestIsNotShown) {
   }
 }
 
+TEST_F(PortsTest, V411_AnExitSaysWhenAPortsGuestReadsNothing) {
+  const io::Descriptor guest = boot_on_tap_device("fe:00:00:00:01:01");
+  put_port();
+  await_audit();
+  await_audit();
+  EXPECT_THAT(sink.unread, IsEmpty());
+  const Nanos before = io::monotonic_now();
+  ASSERT_TRUE(logs_a_frame());
+  drain_slowly_until([&] { return !sink.unread.empty(); });
+  ASSERT_EQ(sink.unread.size(), 1);
+  EXPECT_GT(sink.unread[0].to, before);
+  EXPECT_EQ(sink.unread[0].port.addresses, std::vector{*parse_mac(kGuest)});
+}
+
 TEST_F(PortsTest, V406_NorIfTheNewsIsLost) {
   const io::Descriptor guest = boot_on_tap_device("fe:00:00:00:01:01");
   put_port();

@@ -60,6 +60,7 @@ struct RecordingSink : Sink {
   }
 
   void add_lapse(const tap::Lapse& lapse) override {
+    if (lapse.kind == tap::Lapse::Kind::kSendFailed && lapse.packets == 0) return unread.push_back(lapse);
     lapses.push_back(lapse);
     story += 'L';
   }
@@ -79,6 +80,7 @@ struct RecordingSink : Sink {
   std::array<std::vector<Packet>, 2> aliases;  // The same, before Linux may have chosen their ids.
   std::vector<Nanos> times;
   std::vector<tap::Lapse> lapses;
+  std::vector<tap::Lapse> unread;  // Those that say only that a port's guest has read nothing.
   uint64_t unselected = 0;
   uint8_t outer_ecn = 0;     // Of the last.
   bool is_nameless = false;  // Likewise.

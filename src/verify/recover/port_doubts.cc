@@ -82,7 +82,7 @@ bool PortDoubts::is_from_taggers(int hop) const {
 
 // A router gives a frame other addresses.
 const tap::Header* PortDoubts::header_of(int hop, Envelope envelope) const {
-  return shape_[hop].rules.ttl_fall > 0 ? nullptr : headers_.find(envelope & kHeaderMask);
+  return shape_[hop].rules.ttl_fall > 0 ? nullptr : header_of(envelope);
 }
 
 bool PortDoubts::may_have_sent(const Doubt& doubt, const decide::Seen& exit) {

@@ -22,6 +22,8 @@ class PortDoubts {
   void learn(decide::Source source, std::span<const tap::Header> headers, Nanos time);
   void advance(Nanos now);  // The core's present.
 
+  const tap::Header* header_of(Envelope envelope) const { return headers_.find(envelope & kHeaderMask); }
+
   // The tap whose lapse excuses the packet, if any. That uses up one of its count.
   std::optional<decide::Source> take_missing(int hop, const decide::Seen& entry, Envelope envelope);
   std::optional<decide::Source> take_extra(int hop, const decide::Seen& exit, Envelope envelope);

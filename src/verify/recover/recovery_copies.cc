@@ -1,4 +1,5 @@
-// How a Recovery has its core label the copies that a switch gives to several instances of the exit.
+// What a Recovery does for a guest with a port at several instances of the exit. Its core labels the copies
+// that the switch makes, and vouches for no packet that only an unread port has had.
 #include "decide/half.h"
 #include "verify/recover/recovery.h"
 
@@ -30,6 +31,17 @@ void Recovery::note_copies(const Source& exit) {
     const tap::KeyedName& former = *run.details[index++].former;
     exit_copies_.add(exit.id.instance, {former.digest, former.envelope, packet.health}, time);
   }
+}
+
+void Recovery::doubt_unread() {
+  if (!unread_ports_.is_wanted()) return;
+  const uint8_t point = sources_.back().id.point;
+  Nanos complete = kForever;
+  for (const Source& source : sources_) {
+    if (source.id.point == point) complete = std::min(complete, source.log.cursor_time());
+  }
+  for (const auto& [instance, time] : unread_ports_.weigh(complete, port_doubts_))
+    gaps_.add_unsent({point, instance}, time, Reason::kMisaddressed);
 }
 
 decide::Excuse Recovery::label_of_copy(const decide::Half& extra, Nanos now) {

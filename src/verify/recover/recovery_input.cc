@@ -69,6 +69,10 @@ void Recovery::add_to_all(size_t index, const tap::Lapse& lapse, Nanos offset, N
     if (time.hi - time.lo > Answers::kLongestStall) marked_.add_stall(time);
     return sources_[index].log.stalls.add(time.lo, time.hi);
   }
+  if (lapse.kind == tap::Lapse::Kind::kSendFailed && lapse.packets == 0 &&
+      sources_[index].id.point == sources_.back().id.point)
+    return unread_ports_.add_unread(sources_[index].id.instance, lapse.port,
+                                    {lapse.from + offset - error, lapse.to + offset + error});
   if (lapse.kind == tap::Lapse::Kind::kElsewhere)
     return addressing_.add(sources_[index].id, lapse.from + offset - error, lapse.to + offset + error);
   if (lapse.kind == tap::Lapse::Kind::kCongested)

@@ -53,7 +53,11 @@ void Recovery::give_run(Source& source, Rebuilder::Result result, decide::Core& 
   if (!briefs) sight(source, result);
   for (decide::Sighting& sighting : packets_.sightings) sighting.sent_by = sent_by(source, sighting.hi);
   if (result != Rebuilder::Result::kLost && run.summary.count > 0) name_for_core(source, bounds);
-  if (result != Rebuilder::Result::kLost && point == sources_.back().id.point) note_copies(source);
+  if (result != Rebuilder::Result::kLost && point == sources_.back().id.point) {
+    note_copies(source);
+    if (unread_ports_.is_wanted() && !slices.empty())
+      unread_ports_.add(source.id.instance, slices.front(), bounds);
+  }
   if (is_new && run.summary.link_talk > 0) link_talk_.push_back({bounds.lo, run.summary.link_talk});
   if (is_new && source.function >= 0 && point % 2 == 0) excuse_unheard_of(source, bounds);
   if (result == Rebuilder::Result::kLost && is_new) lose_run(source, bounds);

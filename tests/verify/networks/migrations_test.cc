@@ -113,6 +113,56 @@ TEST_P(Migration, N7552_CopiesKeepTheirLabelIfOneExitDiesWithTheVerifier) {
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, Migration, testing::Values(100, 300, 500, 700, 900));
 
+// Instance b of the exit says all the while that some port of its own is not read.
+class UnreadPort : public testing::Test {
+ protected:
+  // Returns how many packets lie in blocks that this has put in doubt.
+  uint64_t doubted(int home, const std::function<void(int step)>& each_step) {
+    rig.change([](pb::Chain& chain) { chain.set_exit_switched(true); });
+    rig.steer(kExit, {home});
+    rig.run_traffic(6 * kSecond);
+    for (int step = 0; step < 60; ++step) {
+      sim::Process& exit = rig.tap(kExit, 1);
+      exit.program<SimTap>()->tap().add_lapse(
+          {tap::Lapse::Kind::kSendFailed, tap::Side::kIn, exit.now(), exit.now() + 110 * kMillisecond, 0, 1});
+      each_step(step);
+      rig.run_traffic(100 * kMillisecond);
+      EXPECT_LT(rig.lag(), 2 * kSecond);
+    }
+    rig.run_traffic(2 * kSecond);
+    const NetworkRig::Report report = rig.finish();
+    EXPECT_THAT(report.wrongs, IsEmpty());
+    EXPECT_EQ(report.unlabelled_copies, 0);
+    uint64_t packets = 0;
+    for (const Verdict& verdict : rig.verdicts())
+      packets += verdict.reason == Reason::kMisaddressed ? verdict.packets : 0;
+    return packets;
+  }
+
+  NetworkRig rig{1, {{"tagger"}, {"fw"}, {"exit", 2}}, 300};
+};
+
+TEST_F(UnreadPort, V411_WhatOnlyTheOtherPortGetsIsNotVouchedFor) {
+  Nanos diverted = 0;
+  const auto divert = [&](int step) {
+    if (step == 30) diverted = rig.verifier().wall() + 50 * kMillisecond;
+    rig.steer(kExit, {step == 30 ? 1 : 0});
+  };
+  EXPECT_GT(doubted(0, divert), 0);
+  for (const Verdict& verdict : rig.verdicts()) {
+    if (verdict.flow != kPoolFlow || verdict.first_time > diverted || verdict.last_time < diverted) continue;
+    EXPECT_EQ(verdict.reason, Reason::kMisaddressed);
+  }
+}
+
+TEST_F(UnreadPort, V411_AMigrationsCopiesAreNotInDoubt) {
+  EXPECT_EQ(doubted(0, [&](int step) { rig.copy_to_both_exits(step >= 5 && step < 50, kMillisecond); }), 0);
+}
+
+TEST_F(UnreadPort, V411_NorAreAPausedGuestsPackets) {
+  EXPECT_EQ(doubted(1, [](int) {}), 0);
+}
+
 enum class Path : uint8_t { kFull, kCount, kNewOwners, kNewKey, kCountAndKey, kPause };
 
 // Each story is told to every path of the verifier. Four forgeries come amid the copies.
