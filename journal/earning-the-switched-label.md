@@ -30,6 +30,10 @@ A verifier knows only tags of packets that pass, and a tag hides the service.
 
 A count fetches nothing, and learns of a drop 3.5 s after its name has gone into a table. So the taps put a hash of client and service in the tallies, and the count decides as each packet enters, by a filter. It cannot compare addresses, or know what passes later.
 
+## When the block is gone
+
+A count may begin while drops wait for their blocks. Those used to lose the label, which the tester's script showed as 1 bare drop in 48 after all else was mended. A waiting drop now notes whether its service had passed in the 3 s before, and a checkpoint keeps that bit. Whoever cannot check the block goes by it. 0.7.0 ignores the bit.
+
 ## What still gets a label
 
 - A whole service, or all of a client outside the range that is served. A group may do just that.

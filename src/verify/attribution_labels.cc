@@ -12,7 +12,7 @@ bool Attribution::claims_label(const LooseFinding& loose) const {
 }
 
 Finding Attribution::without_claim(LooseFinding loose) const {
-  if (claims_label(loose)) loose.finding.switched = false;
+  if (claims_label(loose)) loose.finding.switched = loose.is_unserved;
   return std::move(loose.finding);
 }
 
@@ -45,8 +45,11 @@ void Attribution::check_labels(const decide::Core& core) {
     const auto name = name_on_link(loose);  // While the taps still have it.
     const Block* home =
         loose.packet ? assembler_.block_of(loose.packet->place, loose.packet->label) : nullptr;
+    if (home != nullptr && name && *name && !recovery_.is_replaying() &&
+        surveyed[loose.seen.source] > loose.seen.hi)
+      loose.is_unserved = !recovery_.had_served(loose.seen, **name);
     if (home == nullptr || is_silent()) {
-      loose.finding.switched = false;
+      loose.finding.switched = loose.is_marked = loose.is_unserved;
     } else if (home->ended != kForever && core.decided(assembler_.source()) >= home->end) {
       Group& group = groups[{home, loose.packet->label, loose.finding.where}];
       group.drops.push_back(&loose);

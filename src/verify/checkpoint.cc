@@ -69,7 +69,9 @@ void read_list(Reader& in, bool present, std::vector<Item>& items, const auto& r
 
 void write_loose(Writer& out, const LooseFinding& loose) {
   write_finding(out, loose.finding);
-  out.fixed((loose.packet ? 1 : 0) | (loose.lone ? 2 : 0) | (loose.needs_name ? 4 : 0), 1);
+  out.fixed((loose.packet ? 1 : 0) | (loose.lone ? 2 : 0) | (loose.needs_name ? 4 : 0) |
+                (loose.is_unserved ? 8 : 0),
+            1);
   if (loose.packet) {
     out.varint(loose.packet->place);
     out.fixed(loose.packet->label, sizeof(Tag));
@@ -87,6 +89,7 @@ LooseFinding read_loose(Reader& in, size_t points) {
     loose.packet = {{}, static_cast<decide::Place>(in.varint()), static_cast<Tag>(in.fixed(sizeof(Tag)))};
   loose.lone = (flags & 2) != 0;
   loose.needs_name = (flags & 4) != 0;
+  loose.is_unserved = (flags & 8) != 0;  // Edition 5 ignores it.
   loose.seen.source.point = in.fixed(1);
   loose.seen.source.instance = in.fixed(1);
   if (points > 0 && loose.seen.source.point >= points) in.fail();  // With none it is told as it is.

@@ -159,6 +159,10 @@ struct LooseFinding {
   bool may_be_flooded = false;  // As recover::Addressing says.
   bool is_stray = false;        // It waits only for its name, and holds no block.
 
+  // A drop whose link had not lately passed its service. That earns `switched` if its block cannot be
+  // checked.
+  bool is_unserved = false;
+
   bool operator==(const LooseFinding&) const = default;
 };
 

@@ -28,18 +28,23 @@ void PassedServices::add_drop(const tap::Access& access, Bounds time) {
     add(service->second.drops, time.hi);
 }
 
-bool PassedServices::passes_in_part(const tap::Access& access, Bounds drop) const {
+bool PassedServices::Service::has_passed(Nanos from, Nanos to) const {
+  const auto first = std::ranges::lower_bound(passes, from);
+  return first != passes.end() && *first < to;
+}
+
+bool PassedServices::had_served(const tap::Access& access, Bounds drop) const {
   const auto found = services_.find(access.service);
-  if (found == services_.end() || !found->second.has_served(access.client)) return false;
-  const Service& service = found->second;
-  const auto has_passed = [&](Nanos from, Nanos to) {
-    const auto first = std::ranges::lower_bound(service.passes, from);
-    return first != service.passes.end() && *first < to;
-  };
-  if (!has_passed(drop.lo - kMemory, drop.lo)) return false;
+  return found != services_.end() && found->second.has_served(access.client) &&
+         found->second.has_passed(drop.lo - kMemory, drop.lo);
+}
+
+bool PassedServices::passes_in_part(const tap::Access& access, Bounds drop) const {
+  if (!had_served(access, drop)) return false;
+  const Service& service = services_.at(access.service);
   const auto earlier = std::ranges::lower_bound(service.drops, drop.lo - 2 * kMemory);
-  return has_passed(drop.hi + kTransit, drop.hi + kMemory) ||
-         (earlier != service.drops.end() && has_passed(*earlier + kTransit, drop.lo));
+  return service.has_passed(drop.hi + kTransit, drop.hi + kMemory) ||
+         (earlier != service.drops.end() && service.has_passed(*earlier + kTransit, drop.lo));
 }
 
 void PassedServices::advance(Nanos now) {

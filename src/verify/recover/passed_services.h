@@ -24,8 +24,10 @@ class PassedServices {
   void add_pass(const tap::Access& access, Nanos time);
   void add_drop(const tap::Access& access, Bounds time);
 
-  // Whether the link had passed that service just before the drop, and either passed it again just after, or
-  // had then only resumed. It must have served that client, or addresses on both sides of it.
+  // Whether it had passed that service just before the drop, for that client or for addresses on both sides.
+  bool had_served(const tap::Access& access, Bounds drop) const;
+
+  // Whether it had, and either passed it again just after, or had then only resumed.
   bool passes_in_part(const tap::Access& access, Bounds drop) const;
 
   void advance(Nanos now);
@@ -44,6 +46,8 @@ class PassedServices {
     bool has_served(const tap::Access::Address& client) const {
       return lowest <= client && client <= highest;
     }
+
+    bool has_passed(Nanos from, Nanos to) const;
 
     tap::Access::Address lowest;
     tap::Access::Address highest;

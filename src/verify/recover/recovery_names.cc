@@ -41,6 +41,13 @@ void Recovery::note_drop(const decide::Seen& entry, const Connection& name) {
     end->given.services().add_drop(tap::Access::of(name), {entry.lo, entry.hi});
 }
 
+bool Recovery::had_served(const decide::Seen& entry, const Connection& name) {
+  const Source* source = find(entry.source);
+  return source != nullptr && std::ranges::any_of(source->below, [&](Source* end) {
+           return end->given.services().had_served(tap::Access::of(name), {entry.lo, entry.hi});
+         });
+}
+
 bool Recovery::passes_in_part(const decide::Seen& entry, const Connection& name) {
   const Source* source = find(entry.source);
   return source != nullptr && std::ranges::any_of(source->below, [&](Source* end) {

@@ -14,7 +14,7 @@ constexpr uint32_t kServer = 0xc6150001;
 constexpr uint32_t kBackground = 1'000'000;  // The serials from here on.
 constexpr Nanos kStory = 8 * kSecond;
 
-enum class Path : uint8_t { kFull, kCount, kNewOwners, kNewKey };
+enum class Path : uint8_t { kFull, kCount, kNewOwners, kNewKey, kIntoACount };
 
 Datagram datagram_of(Offer offer, uint32_t serial) {
   offer.size = 90;
@@ -59,6 +59,8 @@ class Refusals : public testing::TestWithParam<Path> {
     }
     if (GetParam() == Path::kNewOwners)
       chain.every(2300 * kMillisecond, kStory, [&] { chain.verifier->restart(); });
+    if (GetParam() == Path::kIntoACount)
+      chain.verifier->after(1900 * kMillisecond, [&] { service().give_up_backlog(1); });
     Random random(1);
     if (GetParam() == Path::kNewKey) chain.world.after(kSecond, [&] { chain.rotate_key(random); });
     uint32_t nth = 0;
@@ -92,6 +94,20 @@ constexpr std::array kPaths{"Full", "Count", "NewOwners", "NewKey"};
 INSTANTIATE_TEST_SUITE_P(Paths, Refusals,
                          testing::Values(Path::kFull, Path::kCount, Path::kNewOwners, Path::kNewKey),
                          [](const auto& path) { return kPaths.at(path.index); });
+
+// A count begins and ends amid the story, while some drops wait for their blocks.
+class RefusalsAtSeams : public Refusals {};
+INSTANTIATE_TEST_SUITE_P(Paths, RefusalsAtSeams, testing::Values(Path::kIntoACount));
+
+TEST_P(RefusalsAtSeams, V102_ARefusalKeepsItsLabel) {
+  const auto mail = [](uint32_t nth) { return query(nth, nth % 2 == 1 ? 25 : 53); };
+  EXPECT_THAT(told(mail, 20 * kMillisecond, every_second), ElementsAre(testing::Key("labelled")));
+}
+
+TEST_P(RefusalsAtSeams, Q32_AndAnAimedDropGetsNone) {
+  EXPECT_THAT(told([](uint32_t nth) { return query(nth); }, 20 * kMillisecond, every_second),
+              ElementsAre(testing::Key("ordinary")));
+}
 
 TEST_P(Refusals, Q32_ALinkThatDropsHalfOfAServicesQueriesGetsNoLabel) {
   for (const size_t link : {size_t{0}, PlayedChain::kLastLink}) {
