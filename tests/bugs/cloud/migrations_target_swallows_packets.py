@@ -2,9 +2,12 @@
 
 The switch hands 20 of the running guest's datagrams to that device alone, and the migration is then called off. The
 guest never gets them, so their blocks may not be clean or intact. With --control there is no second port, and the
-switch does the same.
+switch does the same. With --routed the link to the guests is `routed`.
 """
 
+# Open: V411 --routed
+
+import sys
 import time
 
 from harness import Job, Tap, address, findings, mac, main, sh, sink, stream, tally
@@ -14,7 +17,7 @@ AIMED = 20
 
 
 def job(cloud):
-    cloud.apply()
+    cloud.apply(function="routed = true" if "--routed" in sys.argv else "")
     cloud.put("guest", "s2", "vm0", 10)
     cloud.container("guest", "s2", "vm0", 10)
     if not CONTROL:
