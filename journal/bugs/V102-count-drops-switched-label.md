@@ -13,4 +13,6 @@ Class: WRONG
 
 **Cost.** Such a tally has 12 bytes a packet in place of 8, which needs edition 6. Until `upgrade finish`, a count labels copies but no drops.
 
-**Test.** The paths `Count` and `CountAndKey` of `Copies.*`, and `Refusals.V102_*`. `tests/bugs/core/count_drops_switched_label.py`, also with `--migration`, has no mark since those cover it. It allowed three bare findings, and now allows none.
+**Test.** The paths `Count` and `CountAndKey` of `Copies.*`, and `Refusals.V102_*`. `tests/bugs/core/count_drops_switched_label.py`, also with `--migration`, has no mark since those cover it. It had none bare in its last two runs.
+
+The core itself can still leave a few drops bare as a count begins or ends, which is [N8600](N8600-refusals-at-a-counts-seams.md).

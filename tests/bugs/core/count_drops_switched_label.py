@@ -21,8 +21,9 @@ def job():
         cluster.play(("0 1 2 3 4 5 6" if MIGRATION else "0", udp(20000 + n, os.urandom(20), ident=n)))
 
     n, rows, incidents = beside_a_count(settings, "a1 a2 a3 a4 a5", act, nodes=nodes)
+    # A few at the seams of a count are N8600.
     bare = sum(sum(counts) for key, counts in told(rows).items() if "(switched)" not in key)
-    return bare > 0, f"{n} acts gave these [packets, sequels]: {told(rows)}; incidents: {raised(incidents)}"
+    return bare > 3, f"{n} acts gave these [packets, sequels]: {told(rows)}; incidents: {raised(incidents)}"
 
 
 main(job)

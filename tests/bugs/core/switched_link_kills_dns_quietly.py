@@ -29,7 +29,7 @@ def job():
         time.sleep(6)
         incidents = raised(cluster.incidents())
         labelled = sum(sum(counts) for key, counts in told(rows).items() if "(switched)" in key)
-        return labelled > 0 or "drop:warning" not in incidents, f"750 drops gave {told(rows)}; incidents: {incidents}"
+        return labelled > 0 or "drop (warning)" not in incidents, f"750 drops gave {told(rows)}; incidents: {incidents}"
 
 
 main(job)
