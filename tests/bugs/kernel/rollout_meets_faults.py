@@ -52,7 +52,7 @@ def job():
     for name in NODES.keys() - {"s1"}:
         change(NEW, name)
     wait_for(lambda: machines.execute("upgrade", "finish", check=False).returncode == 0, 60, "the finish")
-    wait_for(lambda: "\nedition 1005\n" in machines.execute("status").stdout, 60, "the chain's new edition")
+    wait_for(lambda: "\nedition 1006\n" in machines.execute("status").stdout, 60, "the chain's new edition")
     wrongs = join_with_the_old_release(machines) if "--old-joins" in sys.argv else []
     time.sleep(2)
     Path("done").touch()
