@@ -37,6 +37,7 @@ Now the old process tells its lapses up to the end, and the new one from its sta
 [Fragments](bugs/Q13-one-fragment-makes-a-reload-a-restart.md) and [the logs of left chains](bugs/N3380-reload-loses-left-chains-log.md) go along, in places that 0.7.0 does not read.
 
 `tests/bugs/core/reloads_between_releases.py` reloaded four taps from 0.7.0 to this release, back and forth again. All twelve reloads kept their logs, and all 441 deeds were told.
+`reloads_hide_deeds.py`, with fifty reloads of each tap on a machine with a load of over 100, told all 4,400 deeds and left nothing unknown. It changes no ports.
 
 ## Not done
 
