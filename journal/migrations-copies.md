@@ -23,6 +23,10 @@ Behind a switched link each packet may reach each instance of the exit once, wit
 - **Floods of the switch.** A multicast already has one free copy at each point, so it gets no second.
 - **No room in a count.** Labels by number would make every forgery minor, and no labels would accuse an honest switch. A filter of what did not fit errs only by labelling a replay, or at most 1 forgery in 100 at 25,000 packets/s in the least room.
 
+## Runs
+
+`Copies.*` and `Migration.N7552_*` all fail on 55f24c82, the code before this. `tests/pilot/ovn.sh` ran twice on a machine with a load of over 100. It passed once. The other run failed, and we kept only the end of its output, which had ordinary drops from a live ping. We did not find out why.
+
 ## What is left
 
 A checkpoint of 0.7.0 has no labels. Copies that its verifier had proven and not yet told, under a second's, are bare if ours takes over at that moment.

@@ -6,6 +6,8 @@ switch does the same. With --routed the link to the guests is `routed`.
 """
 
 # Open: V411 --routed
+# Needs: cores
+# Shows: by timing
 
 import sys
 import time
