@@ -1,6 +1,7 @@
 # K3: A packet that was counted as blocked and is tampered with later is told as a stray, and its block may stay clean.
 
 Status: limit
+Class: CLEAN
 
 **Found by.** The project's own documents. A developer's seeded test of permissions (a model's) met it once in 2,400 stories.
 
@@ -30,17 +31,18 @@ That change doubted honest blocks ([N810](N810-slow-link-doubts-a-let-go-packet.
 and then dropped: the drop was saved, and after it the block as `clean`. The guess that the block did not wait for the extra packet was wrong. Once a witness has learnt that its function is slow,
 the verifier counts the packet as blocked before the witness lists it, and only listed ones were followed. Now both are, and that script found none.
 
-A block is still vouched for:
+**Reopened.** Deciding by counts lost that narrowing, and a model that reviewed the known bugs of 144d76e4 saw it: the proof covers a block that has had its verdict, but one that was still open was vouched for too.
+`ABlockThatIsStillOpen.*` passed only because its one packet's run was long. Played at 30 places in a stream, with the packet 0.6 s late, blocks that were still open read clean whether it was led round, dropped or altered.
 
-- if it is judged before the deed is found. At 50 packets/s, that was so for nearly every packet that was held for 0.8 s;
-- if the packet was let go late and has copies, or arrives at the first hop where it was awaited and is harmed further down;
-- if it is led round the function, and its witness never listed it.
+**Fix of that part.** The core follows each packet that a function lets out after it counted as blocked (`decide/released.h`), also across a checkpoint. A block that is open at that time waits for its fate.
+If it does not arrive unharmed, or if a blocked packet's bytes are extra below, the core says that it has returned. It no longer knows the packet's place, so the verifier doubts each block that has no verdict, has a packet blocked by
+that function, and is of that connection or the pool. Behind a NAT it doubts those of any connection. A packet that arrives costs nothing, however slow the links below are.
 
-The last two are from reading the code, and were not played.
+**Not chosen.** Doubting on each finding that names no packet of the tagger's needs no new state. But a proxy's lost packets would doubt the pool, and the block would not wait for the 400 ms in which a drop is proven.
 
-**Test.** `ABlockThatIsStillOpen.*` for what is mended. `Played.Open_K3_TheBlockOfABlockedPacketThatIsLedRoundIsNotVouchedFor` and
-`Played.Open_K3_TheBlockOfAPacketThatIsLetGoLateAndDroppedIsNotVouchedFor`.
+**What is left** is the limit: the packet turns up after its block has closed, and the block is judged before the deed is proven. If the packet has copies, see [K2](K2-blocked-copy-led-round.md).
 
-**Cost.** Whether such a block is vouched for can depend on how soon its MAC was confirmed.
+**Test.** `ABlockThatIsStillOpen.K3_*` fails without the fix. `Played.Open_K3_TheBlockOfABlockedPacketThatIsLedRoundIsNotVouchedFor` and
+`Played.Open_K3_TheBlockOfAPacketThatIsLetGoLateAndDroppedIsNotVouchedFor` show the limit, which [the manual](../../docs/reference/verdicts.md#when-a-late-packet-is-a-dropped-one) states.
 
-Deciding by counts does not change this: a blocked packet is vouched for at its limit, and a later deed is told as a stray. The proof has been reviewed, and [the manual](../../docs/reference/verdicts.md#when-a-late-packet-is-a-dropped-one) states the limit.
+**Cost.** 40 bytes for each such packet while it is in the chain. A checkpoint of edition 5 does not hold them. Whether a closed block is vouched for can depend on how soon its MAC was confirmed.

@@ -48,7 +48,9 @@ bool Counter::may_be_missed(const Stranger& stranger, Nanos now) {
 }
 
 void Counter::forget(const Gap& gap) {
+  const Nanos own_until = forgot_own_until_.value_or(forgot_until_);
   forget_until(gap.to + kBlockedKept, true);
+  if (gap.is_joining && !gap.forgot) forgot_own_until_ = own_until;
   forgot_cause_ = gap.cause;
 }
 
@@ -153,9 +155,10 @@ bool Counter::may_pass_on(const Sighting& packet) const {
   if (rules_.may_make()) return true;
   const auto has = [&](uint64_t name) {
     return holds(name) || recall_.has(name) || held_.has(name) || expected_.has(name) ||
-           forgotten_.may_have(name, packet.lo - kStallLimit);
+           expected_filter_.may_have(name, packet.lo) || forgotten_.may_have(name, packet.lo - kStallLimit);
   };
-  return packet.lo <= std::max(opaque_until_, forgot_until_ + kStallLimit) || has(packet.digest) ||
+  const Nanos forgot_until = std::min(forgot_until_, forgot_own_until_.value_or(kForever));
+  return packet.lo <= std::max(opaque_until_, forgot_until + kStallLimit) || has(packet.digest) ||
          (packet.alias != 0 && has(packet.alias));
 }
 

@@ -50,6 +50,7 @@ std::vector<Doubt> Core::State::save_newest(Archive& archive, const Kept& kept) 
   Teller teller = std::exchange(teller_, teller_.newest(kept.halves));
   Forgotten twins = std::exchange(twins_, twins_.shrunk(std::min(bits, 2 * Forgotten::kBits)));
   std::optional<Fates> whole_fates;
+  const Released released = released_;
   Output out;
   if (!kept.crowded.empty()) {
     whole_fates = fates;
@@ -58,9 +59,11 @@ std::vector<Doubt> Core::State::save_newest(Archive& archive, const Kept& kept) 
     const Counter::Room room{kept.copies, kept.filter_bytes / 2 / kept.crowded.size()};
     for (const Where& where : kept.crowded) counters_.at(where).abridge(where.second, room, teller, next_name, tick);
     for (auto& [where, counter] : counters_ | std::views::reverse) counter.resolve(tick);
+    released_.resolve(fates, out);
     fates.trim();
   }
   transfer(archive);
+  released_ = released;
   if (whole_fates) fates = *std::move(whole_fates);
   twins_ = std::move(twins);
   teller_ = std::move(teller);
@@ -104,7 +107,8 @@ void Core::State::transfer(Archive& archive) {
     archive.time(gap.to);
     archive.number(gap.count);
     archive.number(gap.cause);
-    archive.flags(gap.forgot, gap.is_start);
+    gap.is_joining &= archive.format() > 4;
+    archive.flags(gap.forgot, gap.is_start, gap.is_joining);
     if (archive.format() > 2) archive.time(gap.listed);
     archive.require(logs.contains(gap.source));
     if (archive.reading() && archive.ok()) add(gap);
@@ -121,6 +125,10 @@ void Core::State::transfer(Archive& archive) {
   archive.time(stalls_from_);
   archive.time(stalls_until_);
   teller_.transfer(archive, fates, now);
+  if (archive.format() < 5 || (archive.reading() ? archive.done() : released_.empty() && joiners_.empty()))
+    return;
+  released_.transfer(archive, fates, chain_.size());
+  joiners_.transfer(archive, now);
 }
 
 }  // namespace cw::decide

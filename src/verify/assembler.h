@@ -51,6 +51,7 @@ class Assembler {
   // Visits the blocks that have no verdict. The second, only those of the same flow as one of them.
   void for_each_block(const std::function<void(const Block&)>& visit) const;
   void for_each_of_flow(const Block& block, const std::function<void(const Block&)>& visit);
+  void for_each_open(const std::function<void(const Block&)>& visit) const;  // Those in none of rounds().
 
   // Closed rounds, oldest first. The judge pops those that it has told, once they are timed.
   std::deque<Round>& rounds() { return rounds_; }

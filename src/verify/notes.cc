@@ -124,6 +124,13 @@ Notes Notes::only_findings() const {
   return notes;
 }
 
+Notes Notes::take_findings() {
+  Notes notes;
+  notes.findings_.swap(findings_);
+  harmed_ |= notes.has_findings();
+  return notes;
+}
+
 Notes Notes::only_doubt() const {
   Notes notes;
   notes.doubt(reason_, where_);

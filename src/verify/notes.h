@@ -20,6 +20,7 @@ class Notes {
   void add(const Notes& other);
   Notes only_findings() const;
   Notes only_doubt() const;
+  Notes take_findings();  // What is left still spoils its block.
 
   // Its findings may instead lie in so many blocks of its flow before and after it.
   void widen(uint32_t before, uint32_t after);
@@ -32,6 +33,7 @@ class Notes {
 
   void count_blocked(std::string_view function);
 
+  bool has_blocked(std::string_view function) const { return blocked_.contains(function); }
   bool has_findings() const { return !findings_.empty(); }
   bool has_doubt() const { return reason_ != Reason::kNone; }
   bool may_hold_harm() const {

@@ -25,8 +25,11 @@ void Gaps::add(decide::Source source, const tap::Lapse& lapse, Nanos offset, Nan
   using enum tap::Lapse::Kind;
   if (lapse.kind == kMisaddressed) return;
   const Bounds time{lapse.from + offset - error, lapse.to + offset + error};
-  if (tap::is_boundless(lapse))
-    return add_blind(source, time, lapse.kind == kRemoved ? Reason::kSettingsChanged : Reason::kTapBlind);
+  if (tap::is_boundless(lapse)) {
+    add_blind(source, time, lapse.kind == kRemoved ? Reason::kSettingsChanged : Reason::kTapBlind);
+    waiting_.back().is_joining = false;  // Its machine may have stood still.
+    return;
+  }
   const Reason reason = lapse.kind == kDoubt       ? Reason::kTapBlind
                         : lapse.kind == kUnchecked ? Reason::kUncheckedChange
                                                    : Reason::kTapOverflow;
@@ -133,6 +136,8 @@ void Gaps::add(decide::Source source, Gap::Kind kind, Bounds time, uint64_t coun
   if (const auto listed = listed_.find(source); listed != listed_.end()) {
     Gap& gap = waiting_.back();
     gap.listed = listed->second;
+    gap.is_joining = in_kernel_[source.point] && kind == Gap::kUnlogged && count == Gap::kUnbounded &&
+                     reason == Reason::kTapBlind;
     gap.from = std::min(std::max(gap.from, gap.listed), gap.to);
   }
 }

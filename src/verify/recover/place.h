@@ -72,6 +72,15 @@ struct Place {
     bool operator==(const Granting&) const = default;
   };
 
+  // What the verifier that took the Place knows of the core's times, on its own timeline. It is not stored.
+  struct Timed {
+    Nanos now = 0;
+    Nanos error = 0;  // Of what the core has had from an earlier owner...
+    Nanos until = 0;  // ...none of which reaches past this.
+
+    bool operator==(const Timed&) const { return true; }
+  };
+
   std::vector<Point> points;  // Empty to read every log from its oldest run.
 
   // Only `log` and `run` are set, and no core was saved: the chain goes on from a gap.
@@ -87,6 +96,8 @@ struct Place {
   // The sources that have left the chain unread, and for how many whole milliseconds the core has yet to
   // allow for them.
   std::map<decide::Source, Nanos> leaving;
+
+  Timed timed{kLongAgo};
 
   const Point* find(decide::Source source) const;  // Null if it was not one of the chain's.
 

@@ -12,10 +12,9 @@ std::optional<std::optional<Connection>> Recovery::name(decide::Source at, Tag t
 }
 
 std::optional<std::optional<Connection>> Recovery::name(const decide::Packet& packet) {
-  Source& tagger = sources_[*index_of(packet.source)];
-  const Given::Run* run = tagger.given.holding(packet.place);
+  const Given::Run* run = sources_[*index_of(packet.source)].given.holding(packet.place);
   if (run == nullptr) return std::optional<Connection>();
-  return tagger.given.name(packet.label, run->bounds, tagger.log);
+  return name(packet.source, packet.label, run->bounds.lo, run->bounds.hi);
 }
 
 Nanos Recovery::sent_by(const decide::Packet& packet) const {
