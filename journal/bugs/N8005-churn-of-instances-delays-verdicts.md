@@ -1,4 +1,4 @@
-# N8005: A chain is up to 5 s behind while its instances change twice a second.
+# N8005: A chain is up to 6 s behind while its instances change twice a second.
 
 Status: open
 Class: LATE
@@ -12,4 +12,4 @@ Class: LATE
 **What is left.** That is over the promised 2 s. Several replays in a row can make no progress, and we have not traced why. It is neither the wait for a joining tagger's first record, nor the further replay 6 s after each leave. Taking those out gave 4.7 and 4.8 s.
 The whole fix is to add and remove sources in the running verifier.
 
-**Test.** `InstancesThatKeepChanging.N8005_*` fails without the fix, and `InstancesThatKeepChanging.Open_N8005_*` shows the rest. `tests/bugs/history/churn_of_instances_stops_verdicts.py` is the tester's script.
+**Test.** `InstancesThatKeepChanging.N8005_*` fails without the fix, and `InstancesThatKeepChanging.Open_N8005_*` shows the rest. `tests/bugs/history/churn_of_instances_stops_verdicts.py` is the tester's script. It allows 6 s, and peaked at 5.7 s in one run on busy cores.

@@ -15,4 +15,5 @@ so the link below asks whether any instance of the function may have had the pac
 
 **Cost.** 3 bytes a name in a checkpoint, within the filters' share. A filter mistakes about 1 in 20,000. Under edition 5 a checkpoint holds neither, and excuses as it did.
 
-**Test.** `AnInstanceThatJoins.N8042_*` fails without either half. `tests/bugs/operator/leaving_instance_hides_injections.py` is the tester's script. It has no mark, since it has not had 20 runs under load.
+**Test.** `AnInstanceThatJoins.N8042_*` fails without either half. `tests/bugs/operator/leaving_instance_hides_injections.py` is the tester's script. It told all 6,000 in six runs and in its control, and 5,981 in one, at a load of 150 on 32 cores.
+We did not keep that run's verdicts, so we do not know what excused the 19. It has no mark.

@@ -57,7 +57,8 @@ std::vector<Doubt> Core::State::save_newest(Archive& archive, const Kept& kept) 
     Tick tick{now, fates, teller_, out, strangers_};
     tick.excuses = excuses;
     const Counter::Room room{kept.copies, kept.filter_bytes / 2 / kept.crowded.size()};
-    for (const Where& where : kept.crowded) counters_.at(where).abridge(where.second, room, teller, next_name, tick);
+    for (const Where& where : kept.crowded)
+      counters_.at(where).abridge(where.second, room, teller, next_name, tick);
     for (auto& [where, counter] : counters_ | std::views::reverse) counter.resolve(tick);
     released_.resolve(fates, out);
     fates.trim();
