@@ -15,4 +15,4 @@ Class: CLEAN
 
 **Test.** `Outage.V1101_*`, `HeavyHarm.V1101_*` and `LongQueue.V1101_*`, and 10,000 random histories in `Histories.V1101_*`. `tests/bugs/limits/drain_in_an_outage_hides_deeds.py` told 300,006 of 300,006 drops and 274 of 274 changes.
 
-**Still failing.** `HeavyHarm.V1101_SoIsALinkThatAltersEveryPacket`: across a restart, 131,259 of 150,000 altered packets are told as changes, where it asks for 147,000. The cause is not traced.
+**What the fix brought.** `HeavyHarm.V1101_SoIsALinkThatAltersEveryPacket` landed failing, with 131,259 of 150,000 altered packets told as changes. That was [N8350](N8350-altered-packets-fill-the-lost-filter.md).

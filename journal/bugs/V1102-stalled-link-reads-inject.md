@@ -15,6 +15,7 @@ It is never paired with a later loss as a `modify`. Each name serves once, so a 
 **Options that lost.** To say nothing of it, as the tester's trial did, would hide a real injection whenever the filter is mistaken. To excuse it would let a lossy link inject with only a doubt.
 
 **Cost.** A checkpoint's filter mistakes 1 in 400,000 other packets with 7,000 lost names, 1 in 50 with 32,000, and all from 130,000. So for 30 s after a move, a link that loses over 4,400 packets/s has its injections and changes told as sequels of `drop`, with the true deed under `or`.
+Packets that are told as altered do not count as lost ([N8350](N8350-altered-packets-fill-the-lost-filter.md)).
 Checkpoints of a lossy chain grow by up to 32 KiB for each lossy hop.
 
 **Wrong guess.** With 24 bits a name, one of 4,370 changed packets was mistaken, and the drop that it left over made the next 2,875 changes sequels. A short list now has 36.

@@ -28,7 +28,8 @@ Rig::Chain::Chain(sim::World& world, const Settings& given, ChainId id)
   }
 }
 
-Rig::Rig(const Settings& settings, const std::vector<Settings>& neighbours) : world_(settings.seed), edition_(settings.edition) {
+Rig::Rig(const Settings& settings, const std::vector<Settings>& neighbours)
+    : world_(settings.seed), edition_(settings.edition) {
   chains_.emplace_back(world_, settings, 1);
   for (const Settings& neighbour : neighbours) chains_.emplace_back(world_, neighbour, chains_.size() + 1);
   for (Chain& chain : chains_) {

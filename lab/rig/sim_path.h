@@ -44,7 +44,7 @@ class SimPath {
     bool passive = false;
     bool has_queue = false;  // The operator has declared one on the first link.
     Mishaps mishaps;
-    Nanos start_up = kSecond;  // From the taps' start to the first packet.
+    Nanos start_up = kSecond;    // From the taps' start to the first packet.
     Edition edition = kEdition;  // The cluster's, as its verifiers have heard.
   };
 

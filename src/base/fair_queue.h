@@ -20,7 +20,9 @@ class FairQueue {
   bool empty() const { return turns_.empty(); }
 
   void push(const Who& who, Item item) { join(who).push_back(std::move(item)); }
-  void put_back(const Who& who, Item item) { join(who).push_front(std::move(item)); }  // Ahead of their others.
+  void put_back(const Who& who, Item item) {
+    join(who).push_front(std::move(item));
+  }  // Ahead of their others.
 
   // Needs a queue that is not empty. Charge for each item before taking the next.
   std::pair<Who, Item> pop() {

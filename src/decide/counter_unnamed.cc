@@ -22,7 +22,7 @@ Counter::Abridgement Counter::take_entries(size_t most_copies, Tick& tick) {
   const auto give_up = [&](Id id) { tick.fates.release(id, ending(Fate::kGap, kOverCap), tick.out); };
   const auto take = [&](const Names& names, Source source, Nanos lo, Nanos hi, uint32_t owed,
                         bool has_copies) {
-    taken.names.emplace_back(name_of(names), has_copies);
+    taken.classes.push_back({.name = name_of(names), .has_copies = has_copies});
     taken.entered_by = std::max(taken.entered_by, hi);
     if (!rules_.owes(lo, hi) || (tick.excuses != nullptr && tick.excuses->would_excuse(hop_, source, names)))
       return;
@@ -34,7 +34,8 @@ Counter::Abridgement Counter::take_entries(size_t most_copies, Tick& tick) {
     if (owed == 0 || lo <= exit_gaps_.widest().unbounded_until) return;
     debt->lo = std::min(debt->lo, lo);
     debt->packets += owed;
-    taken.connections.emplace_back(rules_.translates() ? 0 : names.connection, debt - taken.debts.begin());
+    taken.classes.back().debt = debt - taken.debts.begin();
+    taken.classes.back().connection = rules_.translates() ? 0 : names.connection;
   };
   for (const auto& [key, single] : std::exchange(singles_, {})) {
     give_up(single.id);
@@ -63,18 +64,22 @@ Counter::Abridgement Counter::take_entries(size_t most_copies, Tick& tick) {
 // An extra packet waits until the entry is overdue that it may be the altered form of, so those may be as
 // many.
 void Counter::take_altered(uint8_t instance, Abridgement& taken, Teller& teller) const {
-  boost::unordered_flat_map<uint32_t, Few<uint8_t>> debts_by_connection;
+  boost::unordered_flat_map<uint32_t, std::vector<Abridgement::Class*>> by_connection;
   teller.give_up_extras([&](const Half& extra) {
     if (extra.hop != hop_ || (kind_ == Hop::kFunction && extra.seen.source.instance != instance))
       return false;
-    for (const auto& [connection, debt] : std::exchange(taken.connections, {}))
-      debts_by_connection[connection].push_back(debt);
-    Few<uint8_t>& debts = debts_by_connection[rules_.translates() ? 0 : extra.names.connection];
-    if (debts.empty()) return false;
-    Unnamed::Debt& debt = taken.debts[debts.back()];
+    if (by_connection.empty()) {
+      for (Abridgement::Class& each : taken.classes) {
+        if (each.debt) by_connection[each.connection].push_back(&each);
+      }
+    }
+    auto& owed = by_connection[rules_.translates() ? 0 : extra.names.connection];
+    if (owed.empty()) return false;
+    owed.back()->is_altered = !owed.back()->has_copies;
+    Unnamed::Debt& debt = taken.debts[*owed.back()->debt];
     debt.lo = std::min(debt.lo, extra.seen.lo);
     ++debt.altered;
-    debts.pop_back();
+    owed.pop_back();
     return true;
   });
 }
@@ -82,12 +87,12 @@ void Counter::take_altered(uint8_t instance, Abridgement& taken, Teller& teller)
 void Counter::abridge(uint8_t instance, Room room, const Teller& whole, const NextName& next_name,
                       Tick& tick) {
   Abridgement taken = take_entries(room.copies, tick);
-  if (taken.names.empty()) return;
-  const size_t names = taken.names.size() * (next_name ? 2 : 1);
+  if (taken.classes.empty()) return;
+  const size_t names = taken.classes.size() * (next_name ? 2 : 1);
   forgotten_.open(names, std::min(8 * static_cast<double>(room.filter_bytes) / static_cast<double>(names),
                                   Forgotten::kBits));
-  for (const auto& [name, has_copies] : taken.names)
-    add_to_filter(name, taken.entered_by + longest_hold(), 0, next_name);
+  for (const Abridgement::Class& each : taken.classes)
+    add_to_filter(each.name, taken.entered_by + longest_hold(), 0, next_name);
   if (taken.debts.empty()) return;
 
   take_altered(instance, taken, tick.teller);
@@ -101,8 +106,10 @@ void Counter::abridge(uint8_t instance, Room room, const Teller& whole, const Ne
   }
   unnamed_.add(taken.debts, whole.extras_near(missing) - altered);
   tick.teller.pass_over(missing, owed);
-  lost_filter_.open_saved(taken.names.size());
-  for (const auto& [name, has_copies] : taken.names) lost_filter_.add(name, has_copies, missing.to);
+  std::erase_if(taken.classes, [](const Abridgement::Class& each) { return each.is_altered; });
+  if (!taken.classes.empty()) lost_filter_.open_saved(taken.classes.size());
+  for (const Abridgement::Class& each : taken.classes)
+    lost_filter_.add(each.name, each.has_copies, missing.to);
   for (Nanos* time : {&hiding_until_, &last_missing_}) extend(*time, missing.to);
 }
 

@@ -16,17 +16,28 @@ double LostFilter::saved_bits(size_t names) {
   return std::min(8.0 * kSavedBytes / static_cast<double>(names + 1), kMostBits);
 }
 
-void LostFilter::add_oldest(const Recall& lost, size_t most) {
+void LostFilter::for_oldest(const Recall& lost, size_t most, const auto& visit) const {
   lost.for_oldest(most, [&](uint64_t name, Nanos time) {
-    const uint32_t copies = lost.find(name);
-    if (copies == 0) return;
-    if (!filter_.is_open()) filter_.open(std::max({most, filter_.size() / kEvenParts, kLeastOpened}));
-    add(name, copies > 1, time);
+    if (const uint32_t copies = lost.find(name); copies > altered_.find(name)) visit(name, time, copies);
   });
 }
 
+void LostFilter::add_oldest(const Recall& lost, size_t most) {
+  for_oldest(lost, most, [&](uint64_t name, Nanos time, uint32_t copies) {
+    if (!filter_.is_open()) filter_.open(std::max({most, filter_.size() / kEvenParts, kLeastOpened}));
+    add(name, copies > 1, time);
+  });
+  altered_.shed(most);
+}
+
 LostFilter LostFilter::saved_with(const Recall& lost, size_t most) const {
-  const size_t left_out = lost.size() - std::min(lost.size(), most);
+  size_t left_out = lost.size() - std::min(lost.size(), most);
+  // It counts them only if that may make a filter worth its bytes.
+  if (altered_.size() > 0 &&
+      saved_bits(left_out - std::min(left_out, altered_.size())) >= Forgotten::kLeastBits) {
+    left_out = 0;
+    for_oldest(lost, most, [&](uint64_t, Nanos, uint32_t) { ++left_out; });
+  }
   const double bits = saved_bits(filter_.size() + left_out);
   LostFilter saved;
   saved.filter_ = filter_.shrunk(bits < kMostBits ? bits : 2 * kMostBits);
@@ -35,7 +46,8 @@ LostFilter LostFilter::saved_with(const Recall& lost, size_t most) const {
     saved.filter_.add_any(lost.last_of_oldest(most) + kLateLimit);
   } else {
     saved.filter_.open(left_out, bits);
-    saved.add_oldest(lost, most);
+    for_oldest(lost, most,
+               [&](uint64_t name, Nanos time, uint32_t copies) { saved.add(name, copies > 1, time); });
   }
   return saved;
 }
@@ -51,6 +63,7 @@ void LostFilter::expire(Nanos time) {
   filter_.expire(time);
   returned_.expire(time - kLateLimit);
   returned_.shed(kMostReturned);
+  altered_.expire(time - kLateLimit);
 }
 
 }  // namespace cw::decide

@@ -9,8 +9,8 @@ namespace cw::verify {
 // How many runs one pull may fetch in full.
 //
 // Every tenant's news waits for the pull in flight, so its runs may only about double its time. A pull that
-// fetches nothing shows how much of that time is the round trip. So a far tap is asked for more at once, and a
-// tap with a narrow link or no time for fewer.
+// fetches nothing shows how much of that time is the round trip. So a far tap is asked for more at once, and
+// a tap with a narrow link or no time for fewer.
 class FetchWindow {
  public:
   size_t runs() const { return measures_ ? 0 : runs_; }

@@ -27,7 +27,8 @@ void VerdictCounts::add(const VerdictCounts& other) {
   std::ranges::transform(found_packets, other.found_packets, found_packets.begin(), std::plus());
 }
 
-Step Step::of(ChainVerifier& verifier, const Runtime& clock, Nanos longest, bool is_checkpoint_due, Edition edition) {
+Step Step::of(ChainVerifier& verifier, const Runtime& clock, Nanos longest, bool is_checkpoint_due,
+              Edition edition) {
   const Nanos end = clock.now() + longest;
   verifier.set_edition(edition);
   Step step{verifier.advance(Outbox::kBatchBytes, [&] { return clock.now() >= end; })};

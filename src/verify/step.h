@@ -25,7 +25,8 @@ struct VerdictCounts {
 // verifier's memory, since the thread that made those has them in its cache.
 struct Step {
   // Any thread may call it. It stops after about `longest`.
-  static Step of(ChainVerifier& verifier, const Runtime& clock, Nanos longest, bool is_checkpoint_due, Edition edition);
+  static Step of(ChainVerifier& verifier, const Runtime& clock, Nanos longest, bool is_checkpoint_due,
+                 Edition edition);
 
   std::vector<Verdict> verdicts;
   size_t bytes = 0;  // Theirs, by bytes_at_most().

@@ -10,8 +10,8 @@ namespace {
 constexpr Nanos kOneWithFindings = 250 * kMillisecond;
 constexpr Nanos kOneRecord = 500 * kMillisecond;
 
-// A finding about a stream reaches back to the stream's start. While such findings keep coming one always waits
-// here, so it may keep the chain incomplete only for as long as one about a lone packet does.
+// A finding about a stream reaches back to the stream's start. While such findings keep coming one always
+// waits here, so it may keep the chain incomplete only for as long as one about a lone packet does.
 constexpr Nanos kLongestFinding = decide::kStallLimit + decide::kTick;
 
 // Past this a checkpoint sums the rest: the findings, and the doubts of each reason and place.

@@ -119,7 +119,8 @@ TEST_F(HeavyHarm, V104_ANewOwnerThatGivesUpAtOnceSkipsNothing) {
 // By the hop that loses, and the percentage.
 class Outage : public HeavyHarm, public testing::WithParamInterface<std::tuple<size_t, uint32_t>> {};
 INSTANTIATE_TEST_SUITE_P(, Outage,
-                         testing::Values(std::tuple(2, 100), std::tuple(3, 100), std::tuple(6, 100), std::tuple(4, 50)));
+                         testing::Values(std::tuple(2, 100), std::tuple(3, 100), std::tuple(6, 100),
+                                         std::tuple(4, 50)));
 
 // The first link also alters one packet in 2,000.
 TEST_P(Outage, V1101_IsToldInFullByTheNextOwner) {
@@ -135,7 +136,8 @@ TEST_P(Outage, V1101_IsToldInFullByTheNextOwner) {
     return ++altered > 0;
   };
   size_t largest = 0;
-  chain_.every(100 * kMillisecond, 9 * kSecond, [&] { largest = std::max(largest, chain_.saved().saved.checkpoint.size()); });
+  chain_.every(100 * kMillisecond, 9 * kSecond,
+               [&] { largest = std::max(largest, chain_.saved().saved.checkpoint.size()); });
   send(kBusy, kSecond);
   is_out = true;
   send(kBusy, 4500 * kMillisecond);
@@ -177,9 +179,25 @@ TEST_F(HeavyHarm, V1101_SoIsALinkThatAltersEveryPacket) {
   expect_none_vouched_for(0, 5 * kSecond);
 }
 
+TEST_F(HeavyHarm, N8350_ChangesAfterAMoveAreNotTakenForThePacketsThatWereAlteredBefore) {
+  chain_.play = [&](size_t hop, Datagram datagram) {
+    if (hop != 2) return false;
+    alter_frame(datagram);
+    chain_.deliver(hop, datagram);
+    return true;
+  };
+  send(250 * kMicrosecond, 16 * kSecond);
+  chain_.verifier->restart();
+  send(250 * kMicrosecond, 3 * kSecond);
+  PlayedChain::Counts found = chain_.findings();
+  EXPECT_THAT(found["modify firewall>ids"] + found["sequel modify firewall>ids"],
+              testing::AllOf(testing::Ge(sent_ - sent_ / 500), testing::Le(sent_)));
+}
+
 TEST_F(HeavyHarm, V1101_SoAreTheLinksBesideAFirewallThatBlocksAFlood) {
   chain_.play = [&](size_t hop, const Datagram& datagram) {
-    return hop == PlayedChain::kFirewall || (hop == 0 && PlayedChain::serial(datagram) % 1000 == 0 && ++lost_ > 0);
+    return hop == PlayedChain::kFirewall ||
+           (hop == 0 && PlayedChain::serial(datagram) % 1000 == 0 && ++lost_ > 0);
   };
   send(kBusy, 4500 * kMillisecond);
   chain_.verifier->restart();
@@ -199,7 +217,8 @@ TEST_P(LongQueue, V1101_IsNotAccusedOfWhatACheckpointDidNotName) {
   for (uint32_t nth = 0; nth < 100; ++nth) {
     chain_.world.after(nth * 60 * kMillisecond, [=, this] {
       const Nanos apart = (10 + nth * 37 % 100 * 20) * kMillisecond;
-      chain_.every(apart, apart * (2 + nth % 7), [=, this] { chain_.send(PlayedChain::packet(kKeepalive + nth)); });
+      chain_.every(apart, apart * (2 + nth % 7),
+                   [=, this] { chain_.send(PlayedChain::packet(kKeepalive + nth)); });
     });
   }
   for (const Nanos time : {4 * kSecond, 1200 * kMillisecond, 2 * kSecond}) {
@@ -227,7 +246,8 @@ class Stall : public HeavyHarm {
 
   void expect_only_drops() {
     const PlayedChain::Counts found = chain_.findings();
-    EXPECT_THAT(found, ElementsAre(Pair("drop tagger>firewall", lost_), Pair("sequel drop tagger>firewall", testing::Le(1000))));
+    EXPECT_THAT(found, ElementsAre(Pair("drop tagger>firewall", lost_),
+                                   Pair("sequel drop tagger>firewall", testing::Le(1000))));
   }
 };
 
@@ -256,7 +276,8 @@ TEST_F(Stall, V1102_HidesNoRealInjection) {
 
 // By the least and the most milliseconds that a message to or from a witness takes.
 class FarWitnesses : public HeavyHarm, public testing::WithParamInterface<std::pair<int, int>> {};
-INSTANTIATE_TEST_SUITE_P(, FarWitnesses, testing::Values(std::pair(10, 50), std::pair(50, 50), std::pair(30, 100)));
+INSTANTIATE_TEST_SUITE_P(, FarWitnesses,
+                         testing::Values(std::pair(10, 50), std::pair(50, 50), std::pair(30, 100)));
 
 TEST_P(FarWitnesses, V1103_KeepUpWithALossyChain) {
   Random random(1);

@@ -198,7 +198,8 @@ TEST_F(LinkAlone, V1105_ATenantsFetchesHoldBackNoNews) {
     if (packet.is_reply) busy_until = std::max(busy_until, now) + std::ssize(packet.bytes) * kForAByte;
     return packet.is_reply ? busy_until - now : 0;
   };
-  for (uint64_t nth = 0; nth < 5000; ++nth) shared->ask(greedy.feed, {.log = greedy.feed.next.log, .run = nth % 20});
+  for (uint64_t nth = 0; nth < 5000; ++nth)
+    shared->ask(greedy.feed, {.log = greedy.feed.next.log, .run = nth % 20});
   poll_for(8 * kSecond);
   oldest = 0;
   poll_for(20 * kSecond);
