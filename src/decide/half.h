@@ -37,7 +37,7 @@ struct Half {
   bool paired = false;          // It has been told together with another half, or with a clue.
   bool may_be_late = false;     // It is extra, and may be a lost packet that a gap has made its hop forget.
   bool is_replay = false;       // It is extra, and came out just after an identical packet that is not.
-  bool was_lost = false;    // It is extra, and its hop may have lost it, or a copy that hid in a stream since.
+  bool was_lost = false;  // It is extra, and its hop may have lost it, or a copy that hid in a stream since.
   bool is_foreign = false;  // It is extra beside a gap, and the function above never had it.
   bool is_echo = false;     // A link and its mirrors all have it, and another's is the one that counts.
   uint32_t mirrored = 0;    // A bit for each of those hops.
