@@ -6,6 +6,9 @@ has the row as `pending`. The guest starts all the same, and pings. Then the ser
 tap lacked the row, so the honest link must not be accused. The control puts the row before the same cut.
 """
 
+# Open: Q34
+# Shows: by timing
+
 import time
 
 from harness import CORE, OUTSIDE, findings, main, sh, tally

@@ -6,6 +6,9 @@ server s2, as install.md says, while the function is still on s1. A guest pings 
 and `status` must not be healthy. The control starts the witness on s1 again, from a new bundle.
 """
 
+# Open: Q35
+# Shows: by timing
+
 import pathlib
 import shutil
 import signal

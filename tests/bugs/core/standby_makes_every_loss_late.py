@@ -5,6 +5,9 @@ The link to the function loses one packet a second of 1,000. There is no fault. 
 15 s, and must be behind for under a tenth of the time. The control has the same losses, and no standby.
 """
 
+# Open: Q46
+# Shows: by timing
+
 import json
 import pathlib
 

@@ -5,6 +5,9 @@ Such a packet leaves the function by the arm at which it came. The points are th
 the function has `nat`. Right: no finding. Control: the same traffic, on a chain that lists the same points without
 `back`.
 """
+
+# Open: V905
+# Shows: by timing
 import socket
 import time
 

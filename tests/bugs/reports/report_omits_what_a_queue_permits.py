@@ -7,6 +7,9 @@ no queue is named in the signed report, the tenant's `/v1/chains`, its incidents
 Control: no queue is declared. The same marks are then findings.
 """
 
+# Open: V712
+# Shows: by timing
+
 import json
 import time
 
