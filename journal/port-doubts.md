@@ -23,7 +23,7 @@ Only the last was built. The others were judged by reading.
 |---|---|
 | Missing before the exits | It is for one of the port's addresses, or for a group |
 | Extra after the taggers | It is from one of them |
-| Either, if the port is blind, is at a tagger, or lacks `mac own` | Also if no tap has logged its address in ten minutes, since the guest may use one that its row lacks |
+| Either, if the port is blind or is at a tagger | Also if no tap has logged its address in ten minutes, since the guest may use one that its row lacks |
 
 A blind guest may also send under a neighbour's address. Nothing tells that from a forgery. We tell it, and name the tagger under `or`, since otherwise one blind port would hide every forgery again.
 
@@ -34,9 +34,11 @@ Such a lapse spoils no other block. We first meant to spoil all blocks if the gu
 - **A routed link** changes the addresses.
 - **A count** has no headers for what is missing.
 - **A new owner** knows a header only once it is repeated, within 3 s.
+- **A set without `mac own`** lets a guest use any address ([N8061](bugs/N8061-second-address-of-a-late-port.md)).
 - **Edition 5,** and more than 512 lapses of ports at once.
 
 In each the lapse is what it was before: the whole tap's, with its count.
+We first took that for harmless. But two kinds of lapse were new, and so hid what 0.7.0 had told: [unread frames](bugs/N8060-quiet-starts-hide-drops.md), and [a guest's new address](bugs/N8062-one-guests-new-address-blinds-all.md). Those now excuse only their own guest's packets, or none.
 
 ## Costs
 

@@ -1,14 +1,17 @@
 # N5303: A frame that a new port passes before its program is attached puts all of the chain's blocks of that time in doubt.
 
-Status: fixed
+Status: open
 Class: CLEAN
 
 **Found by.** `bench cloud`, as part of [N4692](N4692-a-ports-lost-race-blinds-the-chain.md). One run left 7 deeds untold. It was first filed as needless doubt.
 
 **Cause.** A lapse named no port, so it excused any guest's packets for up to 3 s, and spoilt every block of its time. A tap is that late only if the guest speaks at once, or if Linux's lock on all interfaces is held for long.
 
-**Rule.** Each lapse of a port names its guest's Ethernet addresses, and excuses only packets that may be that guest's. [A doubt is its own port's](../port-doubts.md) has the design, the options that lost, and the cases in which it still covers every guest:
-a routed link, a count, and the first 3 s of a new owner. There nothing says whose a packet is.
+**Rule.** Each lapse of a port names its guest's Ethernet addresses, and excuses only packets that may be that guest's. [A doubt is its own port's](../port-doubts.md) has the design, and the options that lost.
+
+**What is left.** The lapse still excuses any guest's packets, as in 0.7.0: on a routed link, in a count, in edition 5, for the first 3 s of a new owner, and in a set without `mac own` ([N8061](N8061-second-address-of-a-late-port.md)). There nothing says whose a packet is.
+`PortDoubts.Open_N5303_*` is expected to fail. The tester also saw two more ways, in one run each, with a port that was blind and 50 drops against its neighbour. With two reloads of that server 35 were told, since `is_whole()` refuses a chain with a blind port.
+With an instance that joined or left every 2 s 23 were told, probably since each rewind forgets the headers. Neither was traced or tried.
 
 **Measured.** With a machine that speaks before its taps attach every 2 s, 0.7.0 told 21 of 80 deeds against a neighbour, accused the link of 96 drops, and left 2,854 of the neighbour's packets unknown. Now all 80 are told, nothing else, and none is unknown.
 

@@ -24,8 +24,9 @@ void Watcher::tell_births(const Births& births, Nanos since) {
     std::optional<LinkCounter::Reading> passed = LinkCounter::Reading();
     if (!is_whole) passed = counter && counter->exact ? counter->read() : std::nullopt;
     if (passed && counter) passed = *passed - counter->at(before[hook.interface], hook.direction);
-    const bool may_hold =
-        counter && counter->ring > 0 && (counter->is_running || births.ran.contains(hook.interface));
+    // Frames only may wait there, which is no reason to doubt a whole side.
+    const bool may_hold = !guest.empty() && counter && counter->ring > 0 &&
+                          (counter->is_running || births.ran.contains(hook.interface));
     const uint64_t unread = may_hold ? most_unread(hook, *counter, is_whole) : 0;
     if (!counter && births.ran.contains(hook.interface))
       passed.reset();  // It has gone, with any that waited.
@@ -41,7 +42,7 @@ void Watcher::tell_births(const Births& births, Nanos since) {
     }
     tell(Lapse::Kind::kDoubt, passed->frames > 0 ? most_packets(passed->frames, passed->bytes) : 0);
     // No guest has had these. If one reads any, the audit tells of that.
-    tell(guest.empty() ? Lapse::Kind::kDoubt : Lapse::Kind::kUnlogged, unread);
+    tell(Lapse::Kind::kUnlogged, unread);
   }
 }
 
@@ -56,12 +57,13 @@ uint64_t Watcher::most_unread(const Hooks::Hook& hook, const LinkCounter& counte
   return queued && *queued >= seen ? std::min(*queued - seen, room) : room;
 }
 
-// Nothing if that would put a whole side in doubt.
+// As at a birth, only for ports whose lapses name their guests.
 std::optional<std::vector<Lapse>> Watcher::lapses_for_unread(const std::set<std::string>& names,
                                                              Nanos since) const {
   std::vector<Lapse> lapses;
   const auto add = [&](SideId id, const WantedPoint& wanted) {
-    if (wanted.point.direction == Point::Direction::kTx && names.contains(wanted.key.name))
+    if (!wanted.guest.empty() && wanted.point.direction == Point::Direction::kTx &&
+        names.contains(wanted.key.name))
       lapses.push_back({Lapse::Kind::kUnlogged, id.second, since, io::monotonic_now(), UINT32_MAX, id.first,
                         wanted.guest});
   };
@@ -75,8 +77,7 @@ std::optional<std::vector<Lapse>> Watcher::lapses_for_unread(const std::set<std:
     for (const WantedPoint& wanted : wanted_points(*step.settings, place->points[0], options_.role))
       add({step.settings->id(), tap::Side::kIn}, wanted);
   }
-  const auto is_anyones = [](const Lapse& lapse) { return lapse.port.empty(); };
-  return std::ranges::any_of(lapses, is_anyones) ? std::nullopt : std::optional(lapses);
+  return lapses;
 }
 
 }  // namespace cw::kernel

@@ -205,6 +205,7 @@ void Watcher::hear_audit(const Auditor::News& news, Sink& sink) {
   }
 }
 
+// The program still sees all that the point takes, so only packets for that address are in doubt.
 void Watcher::hear_far_end(int interface, const Auditor::FarEnd& far_end) {
   const std::vector<Spot> spots = spots_on({interface, Point::Direction::kTx});
   if (!spots.empty()) far_ends_[interface] = far_end.address;
@@ -213,10 +214,12 @@ void Watcher::hear_far_end(int interface, const Auditor::FarEnd& far_end) {
       const auto misses = [&](const Wanted& wanted) {
         return leaves_out(wanted, far_end.address) && bindings_.interface_of(wanted.key) == interface;
       };
-      if (std::ranges::any_of(sides_.at(id).wanted, misses))
-        note_unwatched(id, far_end.since,
-                       fail(Code::kConflict, "the guest of {} has a new address", name_of_link(interface)),
-                       guest_at(id, spot.hook));
+      WatchedSide& side = sides_.at(id);
+      if (guest_at(id, spot.hook).empty() || std::ranges::none_of(side.wanted, misses)) continue;
+      const Nanos since = std::max(far_end.since, counted_through_);
+      OddAddress& odd = side.odd_addresses[{interface, far_end.address}];
+      if (!odd.is_told) odd = {since, since, true};
+      has_odd_addresses_ = true;
     }
   }
 }
@@ -250,7 +253,7 @@ void Watcher::tell_odd_addresses(Sink& sink) {
       const auto& [point, address] = where;
       if (!side.slot || *side.slot != point.first) continue;
       const Hooks::Hook hook = side.hooks.at(point.second);
-      if (side.odd_addresses.size() == kMostOddAddresses &&
+      if (side.odd_addresses.size() >= kMostOddAddresses &&
           !side.odd_addresses.contains({hook.interface, address}))
         continue;
       const bool is_told = hook.direction == Point::Direction::kRx && !guest_at(id, hook).empty();
@@ -258,6 +261,15 @@ void Watcher::tell_odd_addresses(Sink& sink) {
           .first->second.seen_at = time;
     }
     for (auto& [where, odd] : side.odd_addresses) {
+      if (odd.is_told && options_.role == tap::Role::kExit) {  // A far end's, for as long as it is left out.
+        const auto far_end = far_ends_.find(where.first);
+        const auto misses = [&](const Wanted& wanted) {
+          return leaves_out(wanted, far_end->second) && bindings_.interface_of(wanted.key) == far_end->first;
+        };
+        const bool lasts = far_end != far_ends_.end() && far_end->second == where.second &&
+                           std::ranges::any_of(side.wanted, misses);
+        odd.seen_at = lasts ? now : kLongAgo;
+      }
       if (odd.is_told)
         sink.add_lapse({Lapse::Kind::kMisaddressed,
                         id.second,

@@ -35,6 +35,12 @@ Status Watcher::check_all_at(SideId id, const Wanted& wanted) const {
   if (Status whole = check_ports_known(id); !whole) return whole;
   if (Status attached = check(id, wanted); !attached) return attached;
   const int interface = bindings_.at(wanted.key).interface;
+  const auto far_end = far_ends_.find(interface);
+  if (far_end != far_ends_.end() && leaves_out(wanted, far_end->second)) {
+    return fail(Code::kConflict,
+                "the guest of {} now has the address {:02x}, which its port lacks. Put it again with that",
+                name_of_link(far_end->first), fmt::join(far_end->second, ":"));
+  }
   const std::set<MacAddress> listed = addresses_of(sides_.at(id).ports[wanted.port]);
   const auto& odd = sides_.at(id).odd_addresses;
   for (auto each = odd.lower_bound({interface, {}}); each != odd.end() && each->first.first == interface;

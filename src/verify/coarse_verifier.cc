@@ -342,6 +342,9 @@ void CoarseVerifier::add(size_t index, const tap::Lapse& lapse, Nanos offset, Na
     case kUnchecked:
       return for_each_hop(source, kBefore, [&](Hop& hop) { excuse_exits(hop, time, lapse.packets); });
     case kUnlogged:
+      // A port's only says that frames may wait for its guest, and a count cannot tell whose are missing.
+      if (!lapse.port.empty()) return;
+      [[fallthrough]];
     case kDoubt:
       return add_unlogged(source, time, lapse.packets);
     case kRemoved:

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <fmt/ranges.h>
+#include <gtest/gtest-spi.h>
 #include <linux/filter.h>
 #include <linux/if_tun.h>
 #include <linux/seccomp.h>
@@ -955,31 +956,72 @@ TEST_F(PortsTest, N4692_OnlyAFrameFromBeforeTheProgramRanIsMissed) {
 
 TEST_F(PortsTest, R802_FramesThatWaitForANewGuestAreALapseAtOnceAndWhenItReadsThem) {
   for (const bool has_qdisc : {true, false}) {
-    for (const Edition each : {kEdition, kPreviousEdition}) {
-      forget_all();
-      sink = {};
-      edition = each;
-      put_port();
-      const io::Descriptor guest = boot_on_tap_device("fe:00:00:00:01:01");
-      if (!has_qdisc) OwnNetwork::run("tc qdisc add dev vm root noqueue");  // As libvirt has it.
-      Packet frame = numbered_frame(1);
-      const Nanos sent = io::monotonic_now();
-      send(frame, {}, "vm");
-      EXPECT_EQ(state_of(0), pb::PortStates::WATCHED);
-      ASSERT_EQ(sink.lapses.size(), 1);
-      EXPECT_LT(sink.lapses[0].from, sent);
-      EXPECT_EQ(sink.lapses[0].kind, edition == kEdition ? Lapse::Kind::kUnlogged : Lapse::Kind::kDoubt);
-      EXPECT_EQ(sink.lapses[0].packets,
-                has_qdisc ? 1 : LinkCounter::of(index_of("vm"), Point::Direction::kTx)->ring);
-      EXPECT_EQ(sink.lapses[0].port.empty(), edition != kEdition);
-      await_audit();
-      ASSERT_GT(read(guest.get(), frame.data(), frame.size()), 0);
-      await_audit();
-      ASSERT_EQ(sink.lapses.size(), 2);
-      EXPECT_EQ(sink.lapses[1].packets, most_packets(1, frame.size()));
-      EXPECT_EQ(watcher->stats().trouble, "");
-    }
+    forget_all();
+    sink = {};
+    put_port();
+    const io::Descriptor guest = boot_on_tap_device("fe:00:00:00:01:01");
+    if (!has_qdisc) OwnNetwork::run("tc qdisc add dev vm root noqueue");  // As libvirt has it.
+    Packet frame = numbered_frame(1);
+    const Nanos sent = io::monotonic_now();
+    send(frame, {}, "vm");
+    EXPECT_EQ(state_of(0), pb::PortStates::WATCHED);
+    ASSERT_EQ(sink.lapses.size(), 1);
+    EXPECT_LT(sink.lapses[0].from, sent);
+    EXPECT_EQ(sink.lapses[0].kind, Lapse::Kind::kUnlogged);
+    EXPECT_EQ(sink.lapses[0].packets,
+              has_qdisc ? 1 : LinkCounter::of(index_of("vm"), Point::Direction::kTx)->ring);
+    EXPECT_FALSE(sink.lapses[0].port.empty());
+    await_audit();
+    ASSERT_GT(read(guest.get(), frame.data(), frame.size()), 0);
+    await_audit();
+    ASSERT_EQ(sink.lapses.size(), 2);
+    EXPECT_EQ(sink.lapses[1].packets, most_packets(1, frame.size()));
+    EXPECT_EQ(watcher->stats().trouble, "");
   }
+}
+
+TEST_F(PortsTest, N8060_AQuietStartPutsNoWholeSideInDoubt) {
+  edition = kPreviousEdition;
+  put_port();
+  const io::Descriptor guest = boot_on_tap_device("fe:00:00:00:01:01");
+  OwnNetwork::run("tc qdisc add dev vm root noqueue");
+  EXPECT_EQ(state_of(0), pb::PortStates::WATCHED);
+  expect_no_lapse();
+}
+
+TEST_F(PortsTest, Open_R802_FramesThatWaitAreALapseInEdition5Too) {
+  edition = kPreviousEdition;
+  put_port();
+  const io::Descriptor guest = boot_on_tap_device("fe:00:00:00:01:01");
+  send(numbered_frame(1), {}, "vm");
+  EXPECT_EQ(state_of(0), pb::PortStates::WATCHED);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(sink.lapses.empty()), "");
+}
+
+TEST_F(PortsTest, N8062_AGuestsNewAddressPutsNoWholeSideInDoubt) {
+  for (const Edition each : {kEdition, kPreviousEdition}) {
+    forget_all();
+    edition = each;
+    boot(kGuest);
+    put_port(kGuest, "vm", "tx mac own");
+    await_audit();
+    sink = {};
+    take_address(kStranger);
+    await_audit();
+    EXPECT_EQ(state_of(0), pb::PortStates::BLIND);
+    for (const Lapse& lapse : sink.lapses) EXPECT_EQ(lapse.kind, Lapse::Kind::kMisaddressed);
+    EXPECT_EQ(watcher->stats().trouble, "") << "a tenant must not fail the node's health check";
+  }
+}
+
+TEST_F(PortsTest, Open_V407_ANewAddressIsToldOfInEdition5Too) {
+  edition = kPreviousEdition;
+  boot(kGuest);
+  put_port(kGuest, "vm", "tx mac own");
+  await_audit();
+  take_address(kStranger);
+  await_audit();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(sink.lapses.empty()), "");
 }
 
 TEST_F(PortsTest, R802_NoneWaitInATapDeviceThatWasDownOrWhoseQdiscHasHadNone) {
@@ -1021,8 +1063,14 @@ TEST_F(PortsTest, V407_APortThatLeavesOutItsGuestsNewAddressIsBlindUntilItsRowHa
   take_address(kStranger);
   const Nanos changed = io::monotonic_now();
   await_audit();
-  EXPECT_TRUE(unwatched(1, Side::kIn, changed, watcher->through()));
   EXPECT_EQ(state_of(0), pb::PortStates::BLIND);
+  Nanos told_until = changed;
+  for (const Lapse& lapse : sink.lapses) {
+    EXPECT_EQ(lapse.port, tap::PortAddresses{{*parse_mac(kStranger)}});
+    EXPECT_LE(lapse.from, told_until);
+    told_until = lapse.to;
+  }
+  EXPECT_GE(told_until, watcher->through());
   settings.mutable_ports(0)->add_macs(kStranger);
   watcher->set_chain(settings);
   EXPECT_EQ(state_of(0), pb::PortStates::WATCHED);

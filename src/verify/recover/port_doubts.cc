@@ -24,6 +24,21 @@ bool has(const tap::PortAddresses& guest, const MacAddress& address) {
   return std::ranges::binary_search(guest.addresses, address);
 }
 
+// Only then must a row list every address that its guest uses.
+bool takes_listed_only(const pb::Chain& chain) {
+  return std::ranges::all_of(taps_at(chain, exit_stage(chain)), [](const pb::Tap* exit) {
+    return std::ranges::all_of(exit->points(), [](const std::string& text) {
+      const Result<Point> point = parse_point(text);
+      return !point || point->set().empty() || std::ranges::count(point->ends.macs, kOwnMac) > 0;
+    });
+  });
+}
+
+// Otherwise an address that a tap has logged may be a second one of the very guest that is in doubt.
+bool are_guests_listed(std::span<const MacAddress> of_settings) {
+  return std::ranges::count(of_settings, kOwnMac) > 0;
+}
+
 }  // namespace
 
 PortDoubts::PortDoubts(const pb::Chain& chain) : shape_(shape_of(chain)) {
@@ -33,20 +48,24 @@ PortDoubts::PortDoubts(const pb::Chain& chain) : shape_(shape_of(chain)) {
         std::ranges::copy(point->ends.macs, std::back_inserter(of_settings_));
     }
   }
+  if (!takes_listed_only(chain)) std::erase(of_settings_, kOwnMac);
 }
 
 bool PortDoubts::add(decide::Source source, const tap::Lapse& lapse, Bounds time) {
   const bool is_of_exit = source.point == shape_.size();
   const bool is_unlogged =
       lapse.kind == Kind::kUnlogged || lapse.kind == Kind::kDoubt || lapse.kind == Kind::kUnwatched;
-  const bool is_unlisted = lapse.kind == Kind::kMisaddressed && source.point == 0;
-  if (lapse.port.empty() || !(is_unlisted || (is_unlogged && (is_of_exit || source.point == 0))))
-    return false;
-  const Doubt doubt{source,
-                    is_unlisted  ? Excuses::kMissingIfUnlogged
-                    : is_of_exit ? Excuses::kMissing
-                                 : Excuses::kExtra,
-                    time, lapse.port, is_unlisted || tap::is_boundless(lapse) ? UINT64_MAX : lapse.packets};
+  const bool is_unlisted = lapse.kind == Kind::kMisaddressed;
+  if (lapse.port.empty() || !(is_unlisted || is_unlogged) || !(is_of_exit || source.point == 0)) return false;
+  // Frames only may wait for a new guest. That is too little to doubt a packet that may be a neighbour's.
+  const bool is_guess = is_of_exit && lapse.kind == Kind::kUnlogged;
+  if (is_guess && shape_.back().rules.ttl_fall > 0) return true;
+  Doubt doubt{source,
+              is_unlisted  ? Excuses::kMissingIfUnlogged
+              : is_of_exit ? Excuses::kMissing
+                           : Excuses::kExtra,
+              time, lapse.port, is_unlisted || tap::is_boundless(lapse) ? UINT64_MAX : lapse.packets};
+  if (is_guess && !are_guests_listed(of_settings_)) doubt.guest.has_others = false;
   const auto earlier = std::ranges::find_if(doubts_, [&](const Doubt& each) {
     return each.source == source && each.excuses == doubt.excuses && each.guest == doubt.guest &&
            (each.count == UINT64_MAX) == (doubt.count == UINT64_MAX) && each.time.lo <= time.lo &&
@@ -94,8 +113,9 @@ bool PortDoubts::may_be_for(const Doubt& doubt, int hop, Envelope envelope) cons
   if (doubt.excuses == Excuses::kExtra || std::cmp_not_equal(hop + 1, shape_.size())) return false;
   const tap::Header* header = header_of(hop, envelope);
   if (header == nullptr || packet::is_group(header->to[0])) return doubt.excuses == Excuses::kMissing;
-  const bool is_known =
-      receivers_.find(key_of(header->to)) != nullptr || std::ranges::count(of_settings_, header->to) > 0;
+  const bool goes_by_logs = doubt.excuses == Excuses::kMissingIfUnlogged || are_guests_listed(of_settings_);
+  const bool is_known = std::ranges::count(of_settings_, header->to) > 0 ||
+                        (goes_by_logs && receivers_.find(key_of(header->to)) != nullptr);
   return has(doubt.guest, header->to) ? doubt.excuses == Excuses::kMissing || !is_known
                                       : doubt.guest.has_others && !is_known;
 }
@@ -118,8 +138,9 @@ std::optional<decide::Source> PortDoubts::take_missing(int hop, const decide::Se
 std::optional<decide::Source> PortDoubts::take_extra(int hop, const decide::Seen& exit, Envelope envelope) {
   if (doubts_.empty() || !is_from_taggers(hop)) return std::nullopt;
   const tap::Header* header = header_of(hop, envelope);
-  const bool is_known = header != nullptr && (senders_.find(key_of(header->from)) != nullptr ||
-                                              receivers_.find(key_of(header->from)) != nullptr);
+  const bool is_known =
+      header != nullptr && are_guests_listed(of_settings_) &&
+      (senders_.find(key_of(header->from)) != nullptr || receivers_.find(key_of(header->from)) != nullptr);
   for (Doubt& doubt : doubts_) {
     const bool fits =
         header == nullptr || has(doubt.guest, header->from) || (doubt.guest.has_others && !is_known);

@@ -1,4 +1,6 @@
 // A lapse that names its guest excuses that guest's packets, and no other's.
+#include <gtest/gtest-spi.h>
+
 #include "tests/verify/verdicts/played_chain.h"
 
 namespace cw::lab::port_doubts_test {
@@ -18,11 +20,13 @@ constexpr uint32_t kHarmed = 1'000'000;  // Serials from this on.
 MacAddress address_of(uint8_t guest) { return {2, 0, 0, 0, 1, guest}; }
 
 // Each guest has its own connection. The steady one's address is at both ends of its frames.
+// With `mac own` only on the way back, no stage goes by the receivers of these frames.
 struct Guests : PlayedChain {
-  Guests()
-      : PlayedChain(1, {}, [](pb::Chain& chain) {
+  explicit Guests(bool has_mac_own = true)
+      : PlayedChain(1, {}, [=](pb::Chain& chain) {
           chain.set_edition(kEdition);
-          chain.mutable_exit()->add_points("ports/web:tx");
+          chain.mutable_exit()->add_points(has_mac_own ? "up:tx" : "ports/web:tx");
+          if (has_mac_own) chain.mutable_exit()->add_points("ports/web:tx back mac own");
         }) {
     play = [](size_t hop, const Datagram& datagram) {
       return hop == kLastLink && serial(datagram) >= kHarmed;
@@ -144,6 +148,39 @@ TEST(PortDoubts, V407_AnAddressThatNoExitTakesIsDoubtedUnlessItIsANeighbours) {
     chain.lapse(0, Lapse::Kind::kMisaddressed, 0, false, sender);
     chain.lose(sender, sender == kSteady ? 7 : 10);
   }
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop dpi>exit", 7)));
+}
+
+TEST(PortDoubts, N8061_WithoutMacOwnAnAddressThatWasLoggedMayBeTheGuestsSecond) {
+  Guests chain(false);
+  chain.lapse(PlayedChain::kExit, Lapse::Kind::kDoubt, 7, true);
+  chain.lapse(0, Lapse::Kind::kDoubt, 5, true);
+  chain.lose(kSteady, 7);
+  chain.add(kSteady, 5);
+  EXPECT_THAT(chain.findings(), IsEmpty());
+}
+
+TEST(PortDoubts, Open_N5303_ABlindPortHidesNoNeighboursDropWithoutMacOwn) {
+  Guests chain(false);
+  chain.lapse(PlayedChain::kExit, Lapse::Kind::kUnwatched, 0, true);
+  chain.lose(kSteady, 7);
+  const auto findings = chain.findings();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(findings, ElementsAre(Pair("drop dpi>exit", 7))), "");
+}
+
+TEST(PortDoubts, N8060_FramesThatOnlyMayWaitHideNoNeighboursDrop) {
+  Guests chain(false);
+  chain.lapse(PlayedChain::kExit, Lapse::Kind::kUnlogged, 1000, true);
+  chain.lose(kNew, 10);
+  chain.lose(kSteady, 7);
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop dpi>exit", 7)));
+}
+
+TEST(PortDoubts, N8062_AnExitsWordOfANewAddressCoversOnlyThat) {
+  Guests chain;
+  chain.lapse(PlayedChain::kExit, Lapse::Kind::kMisaddressed, 0, false, kUnlisted);
+  chain.lose(kUnlisted, 10);
+  chain.lose(kSteady, 7);
   EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop dpi>exit", 7)));
 }
 
