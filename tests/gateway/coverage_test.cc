@@ -149,8 +149,9 @@ class Coverage : public testing::Test, public Cluster {
     while (now() < since + seconds) {
       const Nanos from = start_ + pass_second() * kSecond;
       std::vector<EnteredCount> counts;
-      for (uint8_t tagger = 0; tagger < std::ssize(taggers_); ++tagger)
-        counts.push_back({tagger, from, from + kSecond, taggers_[tagger].rate});
+      counts.reserve(taggers_.size());
+      for (size_t tagger = 0; tagger < taggers_.size(); ++tagger)
+        counts.push_back({static_cast<uint8_t>(tagger), from, from + kSecond, taggers_[tagger].rate});
       save(kWeb, {}, counts);
       truth_.back().is_watched = is_replayed;
     }

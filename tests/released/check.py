@@ -56,7 +56,9 @@ class Released(unittest.TestCase):
                 if "findings" in old:
                     old.pop("summary", None)  # It is not stored, but worded from them.
                 if restored and words[0] == "incidents" and old["type"] != "settings_changed":
-                    old.pop("settings_version", None)  # Nor is this. It is given only under the present settings.
+                    # Nor is this. It is given only under the present settings, and a restore makes new ones.
+                    old.pop("settings_version", None)
+                    self.assertNotIn("settings_version", new)
                 if words[0] == "hours" and "watched" not in old["total"]:  # V506: it was only of counted packets.
                     self.assertIsNone(new["total"]["coverage"])
                     old = old | {"total": dict(old["total"])}

@@ -73,7 +73,7 @@ class Link:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
         context.load_cert_chain(next(p for p in rig.folder("exit-b").rglob("*.pem") if "PRIVATE KEY" in p.read_text()))
-        context.set_alpn_protocols(["chainwitness/5"])
+        context.set_alpn_protocols(["chainwitness/6"])
         self.line, self.calls = context.wrap_socket(socket.create_connection((host, port), timeout)), 0
 
     def send(self, method, body, answered=True):
