@@ -20,7 +20,7 @@ struct Cause {
   }
   static Cause unpack(decide::Cause cause) {
     return {{static_cast<uint8_t>(cause >> 5 & 31), static_cast<uint8_t>(cause >> 10)},
-            static_cast<Reason>(cause & 31)};
+            static_cast<Reason>(cause & 31)};  // NOLINT(clang-analyzer-optin.core.EnumCastOutOfRange)
   }
 };
 
