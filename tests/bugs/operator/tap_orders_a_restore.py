@@ -10,7 +10,7 @@ replicas, which they cannot have, and `status` fails altogether. --control: hone
 import sys
 
 from fleet import CONTROL, main
-from two_servers import LEDGERS, SYNC, Link, boot, message, spec
+from two_servers import EDITION, LEDGERS, SYNC, Link, boot, message, spec
 
 LARGE = "--large" in sys.argv
 
@@ -24,7 +24,7 @@ def scene(rig):
     said = []
     for _ in range(3):
         for role in "tagger", "exit":
-            link.call(SYNC, message(f1=1, f2=spec(role), f5=1, **more))
+            link.call(SYNC, message(f1=1, f2=spec(role), f5=1, f9=EDITION, **more))
         status = rig.status()
         # Its taps are dead, so this is true after 2 s, whatever the calls did.
         only_late = status.get("problems") == ["verifiers whose verdicts are over 2 s late: verifier-b"]

@@ -11,6 +11,7 @@ from fleet import FRONT, chain
 A, B = "127.0.2.1", "127.0.2.2"
 LEDGERS = {f"ledger-{n}": f"127.0.1.{n}" for n in range(1, 6)}
 PULL, FIND_LEADER, SYNC = 1, 21, 60
+EDITION = 6
 ROLES = {"tagger": (1, 7100), "witness": (2, 7200), "exit": (3, 7300), "verifier": (4, 7400)}
 
 
@@ -73,7 +74,7 @@ class Link:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
         context.load_cert_chain(next(p for p in rig.folder("exit-b").rglob("*.pem") if "PRIVATE KEY" in p.read_text()))
-        context.set_alpn_protocols(["chainwitness/6"])
+        context.set_alpn_protocols([f"chainwitness/{EDITION}"])
         self.line, self.calls = context.wrap_socket(socket.create_connection((host, port), timeout)), 0
 
     def send(self, method, body, answered=True):
