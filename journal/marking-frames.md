@@ -43,6 +43,10 @@ We used the label `switched` for what senders cause, and added none. Each reader
 - **A frame that is left out can go with the next run.** A reader takes a log for complete up to that run's start, so the mark came too late. It now gets an empty run first. And a count took the log for quiet across such runs, until they counted as packets that had passed.
 - **Every honest answer has a lost packet.** Not on a chain that watches one direction. [Q16](bugs/Q16-routed-link-forges-icmp.md) says what is told there.
 - **Only errors need an excuse.** A tenant also pings its router and knocks at its ports, and routers send advertisements. The old rule had covered those by covering all.
+- **A changed field can be excused like an answer.** A mark had the digest without TCP's idle urgent pointer or a recorded route. But an excuse sees no envelope, and a count no name, so a link that set the field could do anything else too ([N8070](bugs/N8070-urgent-pointer-hides-a-detour.md), [N8075](bugs/N8075-count-takes-a-rewrite-for-a-merge.md)). Another developer (a model) took that mark out.
+- **Excuses are safe one by one.** A free loss of ARP paid for a forged error ([N8072](bugs/N8072-kept-arp-buys-forged-errors.md)).
+- **Edition 5 can go by the time of a lapse alone.** That hid forgeries which 0.7.0 told ([N8071](bugs/N8071-edition-5-hides-deeds-beside-multicast.md)).
+- **A reply comes from the address that was asked, and "time exceeded" is harmless.** See [N8073](bugs/N8073-ping-of-a-links-router-is-critical.md) and [N8076](bugs/N8076-forged-time-exceeded-kills-connects.md).
 
 ## What Linux does
 
@@ -53,14 +57,14 @@ We read `br_input.c` and `tcp_gro_receive` for this. The rest is from memory of 
 | `br_handle_frame` | Drops a frame from a group or from zeros, and keeps most of those for 01:80:c2:00:00:0x | Unforwardable |
 | `br_handle_frame_finish` | Floods, snoops, and answers ARP and neighbour solicitations | Group, switch's, talk |
 | `br_netfilter` | Drops a broken IP header | Unforwardable |
-| Forwarding | Sends errors and redirects, and records routes and times | Answer, switch's, changeable |
+| Forwarding | Sends errors and redirects, and records routes and times | Answer, switch's. None for records: [V907](bugs/V907-recorded-route-on-a-link.md) |
 | Tunnels | Send "too big" | Answer |
-| GRO | Gives all segments the first one's urgent pointer | Changeable |
+| GRO | Gives all segments the first one's urgent pointer | None: [V915](bugs/V915-merged-urgent-pointer.md) |
 | Forwarding, `br_netfilter` | Cut packets, and keep fragments | None: [N8200](bugs/N8200-link-cuts-or-keeps-fragments.md) |
 
 ## Costs
 
-- A usual frame takes a test of its addresses, and for TCP of its flags and urgent pointer. A marked one takes the careful path, and 10 to 19 bytes at each point. We did not time either, since the machine was shared.
+- A usual frame takes a test of its addresses, and for TCP of its flags. A marked one takes the careful path, and 10 to 19 bytes at each point. We did not time either, since the machine was shared.
 - A verifier keeps about 400 bytes for each marked packet, for 6 s.
 - Around a count, and for more than 256 at a handoff, forged answers that still wait stay doubted.
 

@@ -1,4 +1,4 @@
-# Q16: Any ICMP that a routed link forged got no finding.
+# Q16: A routed link's forged echoes, redirects, advertisements and refusals got no finding.
 
 Status: fixed
 Class: CLEAN
@@ -13,7 +13,7 @@ Class: CLEAN
 
 **Cost.** A forged answer is told 4.5 s late. A router's own pings to the tenant are now findings.
 
-On a chain that watches only one direction, an honest router answers packets that no tap has seen, and a forgery leaves the same logs. So there an answer with no loss is minor, and a "time exceeded" on a routed link is only `unchecked_change`.
+On a chain that watches only one direction, an honest router answers packets that no tap has seen, and a forgery leaves the same logs. So there an answer with no loss is minor, and a "time exceeded" about UDP or ICMP on a routed link is only `unchecked_change`, which is open as [N8250](N8250-forged-expiry-of-a-probe.md).
 The brief gives honest traffic no finding, and [V105](V105-flood-cap-passes-excuses-by.md)'s script is such a traceroute. With `back` points all are told in full. A chain of edition 5 has no marks, so this holds once the upgrade is finished.
 
 **Test.** `Marks.Q16_*` and `MarkedAnswers.Q16_*`, in simulated time. `tests/bugs/core/routed_link_forges_icmp_untold.py` passes on the real programs. It has no mark, since it has not been run 20 times under load.

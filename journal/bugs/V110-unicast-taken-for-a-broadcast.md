@@ -11,6 +11,6 @@ Class: CLEAN
 
 **Fix.** Only a frame that its sender's tap and the receiving tap have both marked as sent to a group is excused; see [the marks](../marking-frames.md).
 
-**Cost.** On a chain of edition 5, such a packet within 3 s of a frame for a group is still doubted, and not told. With no such frame it is told there too.
+**Cost.** On a chain of edition 5, such a packet is still doubted, and not told, if its sender's tap logged it during a lapse `elsewhere`. Any other is told there too ([N8071](N8071-edition-5-hides-deeds-beside-multicast.md)).
 
 **Test.** `Marks.V110_*`, in simulated time. `tests/bugs/core/unicast_led_round_firewall_untold.py` passes on the real programs. It has no mark, since it has not been run 20 times under load.

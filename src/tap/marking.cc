@@ -5,7 +5,6 @@
 #include "packet/group.h"
 #include "packet/layers.h"
 #include "packet/quote.h"
-#include "permit/recorded_options.h"
 #include "permit/scrubbing.h"
 #include "tap/link_talk.h"
 #include "tap/records.h"
@@ -39,9 +38,10 @@ bool fits_its_quote(const Parsed& error) {
   return quoted.family == error.connection.family && quoted.src == error.connection.dest;
 }
 
-Bytes options_of(const Parsed& packet) {
-  return packet.connection.family == 4 ? packet.body.first(packet.transport).subspan(packet::kIpv4Size)
-                                       : Bytes();
+// Linux ends a connect on "time exceeded", so only an error about a traceroute's usual probe is harmless.
+bool quotes_a_probe(const Parsed& error) {
+  const uint8_t proto = quote_in(error).connection.proto;
+  return proto == packet::kUdp || proto == packet::kIcmp || proto == packet::kIcmp6;
 }
 
 // As br_handle_frame() decides, and br_netfilter, which checks each IP header. On the loopback both addresses
@@ -69,14 +69,6 @@ Marking::Marking(const pb::Chain& settings)
   may_refuse_ = has_routers_ || has_switched_link(settings);
 }
 
-// tcp_gro_receive() does not compare it, so merged segments all get the first one's.
-bool Marking::has_idle_urgent_pointer(const Parsed& packet) {
-  const Bytes segment = packet.body.subspan(packet.transport);
-  return packet.connection.proto == packet::kTcp && packet.payload >= packet.transport + packet::kTcpSize &&
-         (segment[packet::kTcpFlagsAt] & packet::kTcpUrg) == 0 &&
-         packet::load<uint16_t>(&segment[kUrgentAt]) != 0;
-}
-
 // A tunnel on any link says that a packet is too big. All else takes a router, or a switch with a job of its
 // own.
 std::optional<Marked::Kind> Marking::kind_of_icmp(const Parsed& packet) const {
@@ -87,8 +79,9 @@ std::optional<Marked::Kind> Marking::kind_of_icmp(const Parsed& packet) const {
   if (icmp == Icmp::kRedirect || icmp == Icmp::kAdvertisement) return Marked::Kind::kSwitchs;
   if (icmp != Icmp::kReply && !fits_its_quote(packet)) return std::nullopt;
   const size_t longest = packet.connection.family == 4 ? kLongestError4 : kLongestError6;
-  return icmp == Icmp::kExpired && packet.body.size() <= longest ? Marked::Kind::kExpiry
-                                                                 : Marked::Kind::kAnswer;
+  return icmp == Icmp::kExpired && packet.body.size() <= longest && quotes_a_probe(packet)
+             ? Marked::Kind::kExpiry
+             : Marked::Kind::kAnswer;
 }
 
 std::optional<Marked::Kind> Marking::kind_of(Bytes frame, const Parsed& packet, Health health) const {
@@ -104,8 +97,6 @@ std::optional<Marked::Kind> Marking::kind_of(Bytes frame, const Parsed& packet, 
                         packet.payload >= packet.transport + packet::kTcpSize &&
                         (packet.body[packet.transport + packet::kTcpFlagsAt] & packet::kTcpRst) != 0;
   if (is_reset && may_refuse_) return kAnswer;
-  if (has_idle_urgent_pointer(packet) || (has_routers_ && packet::has_records(options_of(packet))))
-    return kChangeable;
   return std::nullopt;
 }
 
@@ -116,17 +107,14 @@ uint64_t Marking::about(Marked::Kind kind, Bytes datagram, const Parsed& packet,
     return static_cast<uint16_t>(bound(uint64_t{packet.ttl} + 1, sender));
   }
   if (kind == kAnswer || kind == kExpiry) {
+    // A ping to a group or an anycast address is answered from another address.
+    if (packet.connection.family != 4 && icmp_of(packet) == Icmp::kReply) return Marked::kAnyConnection;
     if (packet.connection.proto == packet::kTcp || icmp_of(packet) == Icmp::kReply)
       return namer.tag_of(packet::reversed(packet.connection));
     const Parsed quoted = quote_in(packet);
     return packet::may_wrap(quoted) ? Marked::kAnyConnection : namer.tag_of(quoted.connection);
   }
-  if (kind != kChangeable) return 0;
-  std::vector<uint8_t> blanked(datagram.begin(), datagram.end());
-  uint8_t* const body = &blanked[packet.body.data() - datagram.data()];
-  if (has_idle_urgent_pointer(packet)) packet::store<uint16_t>(body + packet.transport + kUrgentAt, 0);
-  packet::clear_records({body + packet::kIpv4Size, options_of(packet).size()});
-  return namer.digest_of(blanked);
+  return 0;
 }
 
 }  // namespace cw::tap

@@ -120,11 +120,11 @@ std::optional<uint8_t> CoarseVerifier::note_of_extra(const Source& source, Time 
 bool CoarseVerifier::weigh_marks(size_t index, Deeds& deeds) {
   const uint8_t mark = deeds.note >> kLossAt;
   if (deeds.kind != Kind::kDrop) return deeds.kind == Kind::kInject && (mark == kHasLabel || mark == kCopied);
-  if (!Layout::is_function(index))
+  const Loss loss = mark == kUnlisted || mark == kRefusable ? Loss::kUnexcused : Loss{mark};
+  if (!Layout::is_function(index) && marked_.may_be_answered(loss))
     deeds.packets -= marked_.answers().lose_any({deeds.time.lo, deeds.time.hi}, deeds.packets);
   if (mark == kRefusable) return hops_[index].passed.has_value();
-  const Excuse excuse =
-      marked_.for_loss(static_cast<int>(index), {}, mark == kUnlisted ? Loss::kUnexcused : Loss{mark});
+  const Excuse excuse = marked_.for_loss(static_cast<int>(index), {}, loss);
   if (excuse.kind == Excuse::kFree || excuse.kind == Excuse::kDoubted) deeds.packets = 0;
   return excuse.kind == Excuse::kLabelled;
 }

@@ -33,11 +33,27 @@ void Addressing::add(std::span<const Sighting> packets, Nanos offset) {
   }
 }
 
+bool Addressing::has_sent_elsewhere(decide::Source source, Nanos from, Nanos to) const {
+  const auto spells = elsewhere_.find(source);
+  return spells != elsewhere_.end() && spells->second.overlap(from, to);
+}
+
+void Addressing::note_sent(decide::Source sender, std::span<const decide::Sighting> packets) {
+  for (const decide::Sighting& packet : packets) {
+    if (has_sent_elsewhere(sender, packet.lo, packet.hi)) sent_.put(packet.digest, packet.hi, packet.hi);
+  }
+}
+
 bool Addressing::may_be_flooded(const decide::Finding& found) const {
+  const Nanos* sent = sent_.find(found.digest);
   const auto is_near = [&](const auto& each) {
     return each.second.overlap(found.seen.lo - decide::kStallLimit, found.seen.hi);
   };
-  if (found.kind == Kind::kModify || std::ranges::none_of(elsewhere_, is_near)) return false;
+  // A finding from a checkpoint has lost its digest, but a reroute shows by itself that a tap above had it.
+  const bool was_sent = sent != nullptr ? found.seen.lo <= *sent + decide::kStallLimit
+                                        : found.kind == Kind::kReroute && found.digest == 0 &&
+                                              std::ranges::any_of(elsewhere_, is_near);
+  if (!was_sent || found.counted > 0 || found.kind == Kind::kModify) return false;
   // A reroute may be told by its arrival, and have the hop of the firewall that blocked the packet itself.
   const int point = found.seen.source.point;
   if (found.hop % 2 == 1) return point == found.hop ? !is_bridge_[found.hop / 2] : point % 2 == 1;

@@ -22,6 +22,9 @@ class Addressing {
   void add(decide::Source sender, Nanos from, Nanos to) { elsewhere_[sender].add(from, to); }
   // Any tap's run. `offset` leads to the timeline.
   void add(std::span<const Sighting> packets, Nanos offset);
+  // Whether that source sent such a frame then. If so, give it the run's packets as the core names them.
+  bool has_sent_elsewhere(decide::Source source, Nanos from, Nanos to) const;
+  void note_sent(decide::Source sender, std::span<const decide::Sighting> packets);
   void advance(Nanos now);  // The core's present.
 
   // `back` says that the packet may be on the way back.
@@ -37,7 +40,8 @@ class Addressing {
   bool may_be_for_nobody(const decide::Finding& found, bool back) const;
 
   std::map<decide::Source, verify::Spells> elsewhere_;
-  std::vector<bool> is_bridge_;  // By leg.
+  packet::RecentTable<Nanos> sent_{kMemory};  // By when each packet of those times had been sent.
+  std::vector<bool> is_bridge_;               // By leg.
 
   // By link, and then by direction. A sender's tap knows no address of a router on the link, or of a port.
   enum class Receivers : uint8_t { kKnown, kPorts, kRouter };

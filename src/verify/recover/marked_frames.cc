@@ -63,7 +63,7 @@ bool MarkedFrames::add(decide::Source source, const tap::Marked& frame, Bounds t
   }
   if (source.point % 2 == 1) return false;
   if (frame.kind == kGroup || frame.kind == kElsewhere) add_unlogged(time, Troubles::kAny);
-  if (frame.kind == kElsewhere || frame.kind == kChangeable) {
+  if (frame.kind == kElsewhere) {
     ++unlisted_;
     unlisted_until_ = std::max(unlisted_until_, time.hi + decide::kStallLimit);
   }
@@ -115,7 +115,6 @@ void MarkedFrames::count(decide::Source source, const Queued& queued) {
   ++passes_of(packet, source, frame).frames;
   if (source.point % 2 == 1) return;
   packet.sent = std::max(packet.sent, time.hi);
-  if (frame.kind == kChangeable) packet_of(frame.own.about, frame.former.about, time.hi).is_blanked = true;
 }
 
 // A function that only passes on what a link has forged does not make that a sender's.
@@ -193,8 +192,7 @@ Excuse MarkedFrames::for_switchs(Packet& packet, const decide::Seen& exit) {
 }
 
 // A frame that was addressed to this stage bears no mark here. It may come once for each that was sent.
-Excuse MarkedFrames::for_unmarked(Packet& packet, int hop, const decide::Seen& exit, uint64_t digest) {
-  if (packet.is_blanked) return await({hop, exit, true, {digest, digest}});
+Excuse MarkedFrames::for_unmarked(Packet& packet, int hop, const decide::Seen& exit) {
   for (Passes& each : packet.passes) {
     if (each.is_departure() && each.kind == kElsewhere && (each.about[0] >> links_[hop / 2].stage & 1) != 0 &&
         each.explained < each.frames && exit.lo <= packet.sent + decide::kStallLimit) {
@@ -230,7 +228,7 @@ Excuse MarkedFrames::for_extra(int hop, const decide::Seen& exit, uint64_t diges
   if (found == packets_.end()) return for_unknown(exit);
   Packet& packet = *found->second;
   const auto own = std::ranges::find(packet.passes, exit.source, &Passes::source);
-  if (own == packet.passes.end()) return for_unmarked(packet, hop, exit, digest);
+  if (own == packet.passes.end()) return for_unmarked(packet, hop, exit);
   switch (own->kind) {
     case kGroup:
     case kElsewhere:
@@ -253,7 +251,7 @@ Excuse MarkedFrames::for_extra(int hop, const decide::Seen& exit, uint64_t diges
   // A traceroute from the far side. Of all answers, only this changes nothing at its receiver.
   if (own->kind == kExpiry && is_one_way_ && links_[hop / 2].is_routed)
     return excuse_of(Excuse::kDoubted, exit.source, Reason::kUncheckedChange);
-  return await({hop, exit, own->kind == kChangeable, own->about});
+  return await({hop, exit, false, own->about});
 }
 
 Excuse MarkedFrames::for_loss(int hop, decide::Source entry, Loss loss) const {
@@ -262,6 +260,13 @@ Excuse MarkedFrames::for_loss(int hop, decide::Source entry, Loss loss) const {
   if (loss == Loss::kUnforwardable) return excuse_of(Excuse::kLabelled, {});
   return loss == Loss::kOfGroup && links_[hop / 2].leads_to_router ? excuse_of(Excuse::kDoubted, entry)
                                                                    : Excuse();
+}
+
+// Only a router answers a frame for a group. Nothing answers ARP, or a frame that no bridge forwards.
+bool MarkedFrames::may_be_answered(Loss loss) const {
+  if (loss == Loss::kOfGroup)
+    return std::ranges::any_of(links_, [](const auto& link) { return link.is_routed; });
+  return loss == Loss::kUnexcused || loss == Loss::kMisaddressed;
 }
 
 const MarkedFrames::Passes* MarkedFrames::passes_at(decide::Source source, uint64_t digest) const {
@@ -290,10 +295,9 @@ Excuse MarkedFrames::for_missing(int hop, const decide::Seen& entry, uint64_t di
   if (!is_wanted_) return {};
   catch_up(now);
   const Passes* own = passes_at(entry.source, digest);
-  const bool is_changeable = own != nullptr && own->kind == kChangeable;
-  if (hop % 2 == 0 && answers_.lose(entry, is_changeable ? own->about : std::array{digest, digest}))
-    return excuse_of(Excuse::kDoubted, entry.source, Reason::kUncheckedChange);
-  const Excuse excuse = own != nullptr ? for_loss(hop, entry.source, loss_of(own->kind)) : Excuse();
+  const Loss loss = own != nullptr ? loss_of(own->kind) : Loss::kUnexcused;
+  if (hop % 2 == 0 && may_be_answered(loss)) answers_.lose(entry, {digest, digest});
+  const Excuse excuse = for_loss(hop, entry.source, loss);
   link_talk_ += excuse.kind == Excuse::kFree ? 1 : 0;
   return excuse;
 }

@@ -54,6 +54,7 @@ class MarkedFrames {
   bool allows_copies(decide::Source exit, uint64_t digest, Nanos now);
   // for_missing() in two steps, for a count, which has no names of what is missing.
   decide::Excuse for_loss(int hop, decide::Source entry, Loss loss) const;
+  bool may_be_answered(Loss loss) const;
   Answers& answers() { return answers_; }
   const Answers& answers() const { return answers_; }
 
@@ -94,8 +95,7 @@ class MarkedFrames {
     boost::container::small_vector<Passes, 4> passes;
     Nanos sent = kLongAgo;  // Its last departure.
     Nanos seen = kLongAgo;
-    uint32_t unlogged = 0;    // Departures that a tap's trouble stands for.
-    bool is_blanked = false;  // The digest is that of a changeable packet which has left a stage.
+    uint32_t unlogged = 0;  // Departures that a tap's trouble stands for.
   };
 
   struct Queued {
@@ -125,7 +125,7 @@ class MarkedFrames {
   static decide::Source sender_of(const Packet& packet);
   static decide::Excuse for_copy(Packet& packet, const decide::Seen& exit);
   static decide::Excuse for_switchs(Packet& packet, const decide::Seen& exit);
-  decide::Excuse for_unmarked(Packet& packet, int hop, const decide::Seen& exit, uint64_t digest);
+  decide::Excuse for_unmarked(Packet& packet, int hop, const decide::Seen& exit);
   decide::Excuse for_unknown(const decide::Seen& exit);
   decide::Excuse await(const Answers::Answer& answer);
 

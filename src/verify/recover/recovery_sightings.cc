@@ -48,7 +48,8 @@ void Recovery::give_run(Source& source, Rebuilder::Result result, decide::Core& 
   assert(result == Rebuilder::Result::kLost || result == Rebuilder::Result::kUnchecked ||
          count_of(slices) == run.summary.count);
   give_marks(source);
-  const bool briefs = can_be_brief(source, result);
+  const bool sent_elsewhere = addressing_.has_sent_elsewhere(source.id, bounds.lo, bounds.hi);
+  const bool briefs = !sent_elsewhere && can_be_brief(source, result);
   if (!briefs) packets_.traces = flatten(slices);
   if (!briefs) sight(source, result);
   for (decide::Sighting& sighting : packets_.sightings) sighting.sent_by = sent_by(source, sighting.hi);
@@ -58,6 +59,7 @@ void Recovery::give_run(Source& source, Rebuilder::Result result, decide::Core& 
     if (unread_ports_.is_wanted() && !slices.empty())
       unread_ports_.add(source.id.instance, slices.front(), bounds);
   }
+  if (sent_elsewhere) addressing_.note_sent(source.id, packets_.sightings);
   if (is_new && run.summary.link_talk > 0) link_talk_.push_back({bounds.lo, run.summary.link_talk});
   if (is_new && source.function >= 0 && point % 2 == 0) excuse_unheard_of(source, bounds);
   if (result == Rebuilder::Result::kLost && is_new) lose_run(source, bounds);

@@ -1,4 +1,6 @@
 // What the taps' marks excuse, and what they do not. Each story is told to every path of the verifier.
+#include <gtest/gtest-spi.h>
+
 #include "tests/verify/verdicts/routers.h"
 
 namespace cw::lab::marks_test {
@@ -316,14 +318,23 @@ TEST_P(Marks, V914_NorMayAPlainLink) {
   EXPECT_THAT(told(as_tcp), deeds("tampering"));
 }
 
-TEST_P(Marks, V915_ALinkMayChangeAnUrgentPointerThatMeansNothing) {
+TEST_P(Marks, Open_V915_ALinkMayChangeAnUrgentPointerThatMeansNothing) {
   Routers& merging = chain();
   on_last_link([&, nth = 0](const Datagram& datagram) mutable {
     merging.deliver(kLastLink, with_urgent(datagram, ++nth % 2 * 9));
   });
-  EXPECT_THAT(
-      told([nth = 0](const Datagram& datagram) mutable { return with_urgent(as_tcp(datagram), ++nth % 3); }),
-      IsEmpty());
+  const auto counts =
+      told([nth = 0](const Datagram& datagram) mutable { return with_urgent(as_tcp(datagram), ++nth % 3); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(counts, IsEmpty()), "tampering");
+}
+
+TEST_P(Marks, N8070_N8075_AnUrgentPointerHidesNoDetour) {
+  Routers& led = chain();
+  led.odd = [&](size_t hop, const Datagram& datagram) {
+    if (hop == 0) led.deliver(kLastLink, to(3, with_urgent(datagram, 1)));
+    return hop == 0;
+  };
+  EXPECT_THAT(told(as_tcp), deeds("tampering"));
 }
 
 TEST_P(Marks, V915_ButMayNotAddSuchACopy) {
@@ -334,7 +345,7 @@ TEST_P(Marks, V915_ButMayNotAddSuchACopy) {
   EXPECT_THAT(told(as_tcp), ElementsAre(Pair("tampering", kOdd)));
 }
 
-TEST_P(Marks, V907_ARouterMayRecordItsAddress) {
+TEST_P(Marks, Open_V907_N8074_ARouterMayRecordItsAddress) {
   Routers& recording = chain(routed);
   constexpr size_t kOptionAt = kIpAt + packet::kIpv4Size;
   on_last_link([&](const Datagram& datagram) {
@@ -350,7 +361,8 @@ TEST_P(Marks, V907_ARouterMayRecordItsAddress) {
       packet::store_be16(&bytes[kIpAt + 2], bytes.size() - kIpAt);
     }));
   };
-  EXPECT_THAT(told(with_route), IsEmpty());
+  const auto counts = told(with_route);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(counts, IsEmpty()), "tampering");
 }
 
 // No point has a `mac`, so ARP is logged.
@@ -373,6 +385,57 @@ TEST_P(Marks, V908_V913_ALinkMayMakeAndAbsorbArp) {
   uint64_t link_talk = 0;
   for (const Verdict& verdict : bridged.saved().verdicts) link_talk += verdict.link_talk;
   EXPECT_EQ(link_talk, 2 * kOdd);
+}
+
+TEST_P(Marks, N8072_AKeptArpOrMulticastBuysNoError) {
+  Routers& forged = chain(without_macs);
+  forged.play = [&, nth = 1000U](size_t hop, const Datagram& datagram) mutable {
+    if (hop != 0 || host_of(datagram) != kEveryone) return false;
+    forged.deliver(kLastLink, error_about(PlayedChain::packet(++nth, 4789), 3));
+    return true;
+  };
+  const auto arp_or_multicast = [nth = 0](Datagram datagram) mutable {
+    if (++nth % 2 == 0) return to(kEveryone, multicast(datagram));
+    datagram.resize(packet::kVxlanSize + 60);
+    std::ranges::copy(std::array<uint8_t, 10>{8, 6, 0, 1, 8, 0, 6, 4, 0, 1},
+                      &datagram[packet::kVxlanSize + 12]);
+    return to(kEveryone, std::move(datagram));
+  };
+  EXPECT_THAT(told(arp_or_multicast), ElementsAre(Pair("minor", kOdd / 2), Pair("tampering", kOdd)));
+}
+
+TEST_P(Marks, N8073_ARouterMayAnswerAPingFromAnotherAddress) {
+  Routers& router = chain(routed);
+  on_last_link([&](const Datagram& datagram) {
+    Connection ends{};
+    ends.family = 6;
+    ends.proto = packet::kIcmp6;
+    ends.src = {0x20, 0x01, 0x0d, 0xb8, 1};
+    ends.dest = {0x20, 0x01, 0x0d, 0xb8, 2};
+    const Frame ping = build_frame({.connection = ends, .payload = Bytes(datagram).last(48)});
+    const Frame reply = rewritten(ping, [](Frame& bytes) { bytes[kIpAt + packet::kIpv6Size] = 129; });
+    router.deliver(kLastLink, addressed(3, datagram, reply));
+  });
+  EXPECT_THAT(told(to_router), ElementsAre(Pair("drop", kOdd)));
+}
+
+TEST_P(Marks, N8076_AChainThatWatchesOneWayLabelsAnExpiryOfTcp) {
+  Routers& one_way = chain(routed, true);
+  on_last_link([&](const Datagram& datagram) {
+    for (const Datagram& each : {error_about(datagram, 3, 11, 0), datagram}) one_way.deliver(kLastLink, each);
+  });
+  EXPECT_THAT(told(as_tcp), ElementsAre(Pair("minor", kOdd)));
+}
+
+TEST(MarkedAnswers, Open_N8250_AForgedExpiryOfUdpIsToldOnAChainThatWatchesOneWay) {
+  Routers chain([](pb::Chain& settings) { settings.set_exit_routed(true); });
+  chain.odd = [&](size_t hop, const Datagram& datagram) {
+    if (hop == kLastLink) chain.deliver(hop, error_about(datagram, 3, 11, 0));
+    return false;
+  };
+  chain.run(to_router);
+  const auto findings = chain.findings();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(findings, testing::Not(IsEmpty())), "findings");
 }
 
 TEST(MarkedAnswers, Q16_AnErrorNeedsALossOfItsOwnConnection) {
@@ -421,6 +484,17 @@ TEST(MarkedGroups, V107_ARestartOfTheSendersTapMakesNoCopyAnInjection) {
   chain.world.after(3 * kSecond, [&] { chain.tap(0).start(); });
   chain.run(multicast, 20);
   EXPECT_THAT(chain.findings(), IsEmpty());
+}
+
+TEST(MarkedGroups, N8071_AMulticastHidesNoForgeryOnAChainOfEdition5) {
+  Routers chain([](pb::Chain& settings) { settings.set_edition(kPreviousEdition); });
+  uint32_t forged = 300'000'000;
+  chain.odd = [&](size_t hop, const Datagram&) {
+    if (hop == 0) chain.deliver(kLastLink, to(3, multicast(PlayedChain::packet(forged++))));
+    return false;
+  };
+  chain.run(multicast);
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("inject dpi>exit", 10)));
 }
 
 TEST(MarkedGroups, AChainOfEdition5DoubtsWhatCouldHaveBorneAMark) {
