@@ -13,4 +13,4 @@ Class: WRONG
 
 **Left to try.** Pair the two halves where the core pairs a change, which knows the hop, both envelopes and the time. A count needs the blanked digest as the packet's name.
 
-**Test.** `Marks.Open_V907_*`, in simulated time, is expected to fail. `tests/bugs/field/recorded_route_accuses_routed_link.py` shows it on the real programs, and has no mark.
+**Test.** `Marks.Open_V907_*`, in simulated time, is expected to fail. `tests/bugs/field/recorded_route_accuses_routed_link.py` shows it on the real programs, and has no mark. So does `honest_network_pages_nobody.py --record` there.

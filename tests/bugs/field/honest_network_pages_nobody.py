@@ -4,6 +4,7 @@ The chain has a way back, and a routed link with a narrow MTU. Both ends send tr
 multicast, broadcasts, and packets for the link's router and for hosts that are not there. Every 5 s a tap or the
 verifier is killed and started again, or the chain gets a new key. It lasts 40 s, or `--seconds N`.
 With `--forge`, the link then adds errors that answer no lost packet, and each must be told.
+With `--record`, they also send packets that record their route, which shows V907.
 """
 
 import contextlib
@@ -51,7 +52,8 @@ def tenant(peer, router, nobody, subnet):
             send(peer, 5000)
         send(peer, 33434 + n % 999, IP_TTL=1 + n % 3)
         send(peer, 5000, 1472)
-        send(peer, 5000, IP_OPTIONS=bytes([7, 15, 4]) + bytes(13))
+        if "--record" in sys.argv:
+            send(peer, 5000, IP_OPTIONS=bytes([7, 15, 4]) + bytes(13))
         for to in (peer, router, nobody):
             send(to, 20000 + n % 999)
             knock(to, 20000 + n % 999)

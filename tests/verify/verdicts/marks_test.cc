@@ -181,6 +181,8 @@ TEST_P(Marks, Q29_AndABroadcastThatIsNotIp) {
     return to(kEveryone, std::move(datagram));
   };
   EXPECT_THAT(told(wake), IsEmpty());
+  if (GetParam() != Path::kFull) return;
+  EXPECT_THAT(chain_->doubts(), ElementsAre(testing::Key("misaddressed tagger")));
 }
 
 TEST_P(Marks, Q21_ButEachPointGetsOnlyOneCopy) {
