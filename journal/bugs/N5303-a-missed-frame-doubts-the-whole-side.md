@@ -11,7 +11,7 @@ Class: CLEAN
 
 **What is left.** The lapse still excuses any guest's packets, as in 0.7.0: on a routed link, in a count, in edition 5, for the first 3 s of a new owner, and in a set without `mac own` ([N8061](N8061-second-address-of-a-late-port.md)). There nothing says whose a packet is.
 `PortDoubts.Open_N5303_*` is expected to fail. The tester also saw two more ways, in one run each, with a port that was blind and 50 drops against its neighbour. With two reloads of that server 35 were told, since `is_whole()` refuses a chain with a blind port.
-With an instance that joined or left every 2 s 23 were told, probably since each rewind forgets the headers. Neither was traced or tried.
+With an instance that joined or left every 2 s 23 were told, probably since each rewind forgets the headers. Neither was traced, or run again after [N8063](N8063-busy-blind-port-costs-neighbours-verdicts.md)'s fix.
 
 **Measured.** With a machine that speaks before its taps attach every 2 s, 0.7.0 told 21 of 80 deeds against a neighbour, accused the link of 96 drops, and left 2,854 of the neighbour's packets unknown. Now all 80 are told, nothing else, and none is unknown.
 

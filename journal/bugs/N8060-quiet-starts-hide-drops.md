@@ -12,5 +12,7 @@ It still covers a packet whose header a new owner has yet to learn, for up to 3 
 
 **Cost.** R802 is open again in those cases. We did not keep the qdisc's exact count for them: it counts broadcasts too, and each would excuse a neighbour's drop.
 
-**Test.** `PortsTest.N8060_*`, `PortDoubts.N8060_*`, and `tests/bugs/cloud/quiet_starts_hide_drops.py`, which alone covers the routed link. No test covers the count.
+In edition 5 such a device also held the log back for as long as the keeper waited for Linux's lock. It no longer does.
+
+**Test.** `PortsTest.N8060_*`, `KeeperTest.N5304_AndInEdition5*`, `PortDoubts.N8060_*`, and `tests/bugs/cloud/quiet_starts_hide_drops.py`, which alone covers the routed link. No test covers the count.
 The script has no mark, since it was not run 20 times under load. `PortsTest.R802_FramesThatWait*` asked for the lapse in edition 5 too. That half is now `Open_R802_*`.

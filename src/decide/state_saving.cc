@@ -19,14 +19,26 @@ Core::State::Sizes Core::State::sizes() const {
   return sizes;
 }
 
-// Few honest hops hold a packet for long, so the entries that have waited are nearly all lost ones.
+// Few honest hops hold a packet for long, so the entries that have waited are nearly all lost ones. Those
+// that have an excuse keep their names while there is room, since to abridge a hop doubts every open block.
 std::vector<Core::State::Where> Core::State::crowded(size_t most_waiting, size_t most_inside) const {
   constexpr Nanos kWaited = kOvertakenLimit / 2;
   const bool is_full = sizes().inside > most_inside;
+  const auto excused = [&](int hop, const Counter& counter) {
+    size_t count = 0;
+    counter.for_each_entry([&](const Names& names, Id id) {
+      count += excuses != nullptr && excuses->would_excuse(hop, source_of(id), names) ? 1 : 0;
+    });
+    return count;
+  };
+  const auto has_many_waiting = [&](int hop, const Counter& counter) {
+    return counter.inside() > most_waiting && counter.owed_before(now - kWaited) > most_waiting &&
+           counter.inside() > most_waiting + excused(hop, counter);
+  };
   std::vector<Where> found;
   for (const auto& [where, counter] : counters_) {
     if ((is_full && counter.inside() > most_inside / counters_.size() / 2) ||
-        (counter.inside() > most_waiting && counter.owed_before(now - kWaited) > most_waiting))
+        has_many_waiting(where.first, counter))
       found.push_back(where);
   }
   // A mirror's missing half is known for its link's only by name.

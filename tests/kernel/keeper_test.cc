@@ -141,6 +141,24 @@ TEST_F(KeeperTest, N5304_LogsGoOnWhilePortsComeAndGoAndTheKeyChanges) {
   }
 }
 
+TEST_F(KeeperTest, N5304_AndInEdition5WithNoLapse) {
+  settings.set_edition(kPreviousEdition);
+  watcher->set_chain(settings);
+  settle();
+  lock.emplace();
+  put_port(2);
+  boot(2);
+  deliver(1);
+  await_complete_logs();
+  EXPECT_EQ(sink.got[0].size(), 1);
+  EXPECT_FALSE(watcher->is_settled());
+
+  lock.reset();
+  settle();
+  await_complete_logs();
+  EXPECT_THAT(sink.lapses, testing::IsEmpty());
+}
+
 TEST_F(KeeperTest, ButNotPastAFrameOfANewPort) {
   lock.emplace();
   put_port(2);

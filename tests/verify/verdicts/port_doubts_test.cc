@@ -184,5 +184,27 @@ TEST(PortDoubts, N8062_AnExitsWordOfANewAddressCoversOnlyThat) {
   EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop dpi>exit", 7)));
 }
 
+uint64_t neighbours_packets_lost_to_a_new_owner(int blind_packets_per_second) {
+  Guests chain;
+  chain.every(10 * kMillisecond, 3 * kSecond, [&] {
+    chain.lapse(PlayedChain::kExit, Lapse::Kind::kUnwatched, 0, true, kNew, 10 * kMillisecond);
+    chain.lose(kNew, blind_packets_per_second / 100);
+  });
+  chain.world.run_for(2500 * kMillisecond);
+  chain.verifier->kill();
+  chain.verifier->start();
+  EXPECT_THAT(chain.findings(), IsEmpty());
+  return chain.packets_of_unknown_contents(kSteady);
+}
+
+TEST(PortDoubts, N8063_ABusyBlindPortCostsItsNeighboursNothingAtANewOwner) {
+  EXPECT_EQ(neighbours_packets_lost_to_a_new_owner(25'000), 0);
+}
+
+TEST(PortDoubts, Open_N8063_NorDoesAVeryBusyOne) {
+  const uint64_t lost = neighbours_packets_lost_to_a_new_owner(250'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0), "");
+}
+
 }  // namespace
 }  // namespace cw::lab::port_doubts_test
