@@ -16,6 +16,6 @@ Those are never paired with a loss, so their entries read `drop` too.
 To forget an altered packet's name at once would let its late original prove that others were overtaken.
 
 **Cost.** Where a link both alters and holds one connection's packets, it is a guess which were altered. A held one that was taken so, and turns up after a move, reads as a sequel of `inject`, with `drop` under `or`. Those are no more than the link's extra packets.
-A hop keeps the name of each altered packet once more, for 30 s and within its caps. We did not measure that. A link that truly loses over 4,400 packets/s keeps V1102's cost.
+A hop keeps the name of each altered packet once more, for 30 s and within its caps. We did not measure that.
 
 **Test.** `HeavyHarm.V1101_SoIsALinkThatAltersEveryPacket` has the unnamed ones, and passes unchanged. `HeavyHarm.N8350_*` has those that were told: 73,637 of 76,000 read as changes without that half of the fix, and all but 61 with it. Those 61 each read as a drop and an injection, with `modify` under `or`. We did not trace them.

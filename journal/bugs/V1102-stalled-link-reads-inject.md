@@ -1,6 +1,6 @@
 # V1102: an honest link that stands still, and then empties its queue, raises a critical incident for injection
 
-Status: fixed
+Status: open
 Class: WRONG
 
 **Found by.** A tester (a model), on the programs of 144d76e4. Its figures below are not our own runs.
@@ -14,7 +14,7 @@ It is never paired with a later loss as a `modify`. Each name serves once, so a 
 
 **Options that lost.** To say nothing of it, as the tester's trial did, would hide a real injection whenever the filter is mistaken. To excuse it would let a lossy link inject with only a doubt.
 
-**Cost.** A checkpoint's filter mistakes 1 in 400,000 other packets with 7,000 lost names, 1 in 50 with 32,000, and all from 130,000. So for 30 s after a move, a link that loses over 4,400 packets/s has its injections and changes told as sequels of `drop`, with the true deed under `or`.
+**Cost.** A checkpoint's filter mistakes 1 in 400,000 other packets with 7,000 lost names. At first it took any number, and then hid injections ([N8085](N8085-move-after-outage-hides-injection.md)). Now it takes 16,384, so this bug is left for the rest: [N8351](N8351-stall-amid-many-losses-and-a-move.md).
 Packets that are told as altered do not count as lost ([N8350](N8350-altered-packets-fill-the-lost-filter.md)).
 Checkpoints of a lossy chain grow by up to 32 KiB for each lossy hop.
 

@@ -107,6 +107,7 @@ void Counter::abridge(uint8_t instance, Room room, const Teller& whole, const Ne
   unnamed_.add(taken.debts, whole.extras_near(missing) - altered);
   tick.teller.pass_over(missing, owed);
   std::erase_if(taken.classes, [](const Abridgement::Class& each) { return each.is_altered; });
+  taken.classes.resize(std::min(taken.classes.size(), LostFilter::kMostSaved));
   if (!taken.classes.empty()) lost_filter_.open_saved(taken.classes.size());
   for (const Abridgement::Class& each : taken.classes)
     lost_filter_.add(each.name, each.has_copies, missing.to);

@@ -32,27 +32,38 @@ void LostFilter::add_oldest(const Recall& lost, size_t most) {
 
 LostFilter LostFilter::saved_with(const Recall& lost, size_t most) const {
   size_t left_out = lost.size() - std::min(lost.size(), most);
-  // It counts them only if that may make a filter worth its bytes.
-  if (altered_.size() > 0 &&
-      saved_bits(left_out - std::min(left_out, altered_.size())) >= Forgotten::kLeastBits) {
+  // It counts them only if all may fit.
+  if (altered_.size() > 0 && left_out <= altered_.size() + kMostSaved) {
     left_out = 0;
     for_oldest(lost, most, [&](uint64_t, Nanos, uint32_t) { ++left_out; });
   }
-  const double bits = saved_bits(filter_.size() + left_out);
   LostFilter saved;
-  saved.filter_ = filter_.shrunk(bits < kMostBits ? bits : 2 * kMostBits);
+  // The earlier filter is left out if it would have to be made a poor one.
+  if (saved_bits(filter_.size()) >= kMostBits) {
+    saved.filter_ = filter_.shrunk(2 * kMostBits);
+  } else if (filter_.bytes() <= 2 * kSavedBytes) {
+    saved.filter_ = filter_;
+  }
   if (left_out == 0) return saved;
-  if (bits < Forgotten::kLeastBits) {
-    saved.filter_.add_any(lost.last_of_oldest(most) + kLateLimit);
-  } else {
-    saved.filter_.open(left_out, bits);
+  saved.open_saved(std::min(left_out, kMostSaved));
+  if (left_out <= kMostSaved) {
     for_oldest(lost, most,
                [&](uint64_t name, Nanos time, uint32_t copies) { saved.add(name, copies > 1, time); });
+    return saved;
   }
+  // A full queue keeps the first packets of an outage, or the last.
+  size_t before = 0;
+  size_t after = lost.size() - most;
+  lost.for_oldest(most, [&](uint64_t name, Nanos time) {
+    if (std::min(before++, --after) >= kMostSaved / 2) return;
+    if (const uint32_t copies = lost.find(name); copies > altered_.find(name))
+      saved.add(name, copies > 1, time);
+  });
   return saved;
 }
 
 bool LostFilter::take(uint64_t name, Nanos time, Nanos now) {
+  if (time <= filter_.any_until()) return false;  // One that has every name shows nothing.
   if (filter_.may_have(~name, time)) return true;
   if (!filter_.may_have(name, time) || returned_.has(name)) return false;
   returned_.add(name, time, now);

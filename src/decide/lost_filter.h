@@ -9,8 +9,10 @@ namespace cw::decide {
 // The packets that a hop was told to have lost, and whose names it had no room for. Each may turn up once.
 class LostFilter {
  public:
-  // What a checkpoint spends on it. With more names it mistakes more other packets, and in the end all.
+  // What a checkpoint spends on it. A mistake tells an injection as more of a drop, so it takes no
+  // more names than get 16 bits each.
   static constexpr size_t kSavedBytes = 32 << 10;
+  static constexpr size_t kMostSaved = kSavedBytes / 2;
 
   // That packet has come out altered, and is left out. A link that alters all would fill the filter, which
   // would then take its further changes for lost packets.
@@ -18,7 +20,7 @@ class LostFilter {
 
   // Takes those of `lost` that are beyond its `most` newest.
   void add_oldest(const Recall& lost, size_t most);
-  // The same for a copy, which fits a checkpoint. That takes no more time for more names.
+  // The same for a copy, which fits a checkpoint. Of too many, it has the oldest and the newest.
   LostFilter saved_with(const Recall& lost, size_t most) const;
   // So many more are added next, to such a copy. They are missing by the time that each is added with.
   void open_saved(size_t names) { filter_.open(names, saved_bits(names)); }

@@ -1,4 +1,6 @@
 // Dead links, heavy loss and slow taps are told in full and in time.
+#include <gtest/gtest-spi.h>
+
 #include "lab/rig/network_rig.h"
 #include "tests/verify/verdicts/played_chain.h"
 
@@ -229,14 +231,16 @@ TEST_P(LongQueue, V1101_IsNotAccusedOfWhatACheckpointDidNotName) {
   EXPECT_THAT(chain_.findings(), testing::IsEmpty());
 }
 
-// The link stands still. The first 1,000 packets wait in its queue, and the rest are lost.
+// The link stands still. It loses all but 1,000 packets, which wait in its queue. They are the first,
+// but for `lost_first`.
 class Stall : public HeavyHarm {
  protected:
-  void stall(Nanos apart, Nanos time, bool moves) {
+  void stall(Nanos apart, Nanos time, bool moves, uint64_t lost_first = 0) {
     const Nanos until = chain_.world.now() + time;
-    chain_.play = [&, until](size_t hop, const Datagram& datagram) {
+    chain_.play = [&, until, lost_first](size_t hop, const Datagram& datagram) {
       if (hop != 0 || chain_.world.now() >= until) return false;
-      if (++lost_ <= 1000) chain_.deliver(hop, datagram, until - chain_.world.now());
+      if (++lost_ > lost_first && lost_ <= lost_first + 1000)
+        chain_.deliver(hop, datagram, until - chain_.world.now());
       return true;
     };
     send(apart, time - 2 * kSecond);
@@ -272,6 +276,18 @@ TEST_F(Stall, V1102_HidesNoRealInjection) {
   for (uint32_t nth = 0; nth < 50; ++nth) chain_.deliver(0, PlayedChain::packet(kKeepalive + nth, 7));
   PlayedChain::Counts found = chain_.findings();
   EXPECT_EQ(found["inject tagger>firewall"] + found["sequel inject tagger>firewall"], 50);
+}
+
+TEST_F(Stall, N8085_NorAfterAMoveWithMoreLossesThanAFilterHolds) {
+  stall(200 * kMicrosecond, 14 * kSecond, true);
+  for (uint32_t nth = 0; nth < 200; ++nth) chain_.deliver(0, PlayedChain::packet(kKeepalive + nth, 7));
+  PlayedChain::Counts found = chain_.findings();
+  EXPECT_NEAR(found["inject tagger>firewall"] + found["sequel inject tagger>firewall"], 199, 1);
+}
+
+TEST_F(Stall, Open_N8351_AmidManyLossesIsNoInjectionAfterAMove) {
+  stall(200 * kMicrosecond, 14 * kSecond, true, 20'000);
+  EXPECT_NONFATAL_FAILURE(expect_only_drops(), "found");
 }
 
 // By the least and the most milliseconds that a message to or from a witness takes.
