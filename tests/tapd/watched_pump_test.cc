@@ -52,9 +52,10 @@ class WatchedPumpTest : public kernel::InOwnNetwork {
   // Leaves a new pump with the chain set, which has yet to take over.
   std::jthread step_down() {
     pump->close_sockets();
-    std::jthread leaving([old = std::move(pump), handover = *Handover::listen(folder.path())]() mutable {
-      EXPECT_TRUE(handover.await_successor({}) && handover.finish(*old, kEdition));
-    });
+    std::jthread leaving(
+        [old = std::exchange(pump, nullptr), handover = *Handover::listen(folder.path())]() mutable {
+          EXPECT_TRUE(handover.await_successor({}) && handover.finish(*old, kEdition));
+        });
     open(true);
     EXPECT_TRUE(pump->set_chain(chain));
     sequence = 0;
