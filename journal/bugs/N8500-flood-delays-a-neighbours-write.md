@@ -12,4 +12,4 @@ The two bytes that edition 6 adds to each stamp are enough to change which.
 
 **Tried.** Nothing yet. The test keeps its seed, its bound and edition 5, in which it always ran.
 
-**Test.** None is expected to fail, since any change of a message's size moves the failing seed. Run that test in the `BusyLedger` fixture to see it.
+**Test.** `BusyLedger.Open_N8500_*` is expected to fail: it runs the same flood with seed 1 in edition 6. Any change of a message's size can move the failing seed, so its passing alone does not show a fix.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <ranges>
 
 #include "gateway/tenant/limits.h"
@@ -82,9 +84,29 @@ class BusyLedger : public testing::Test, public Cluster {
     stalled.resume();
   }
 
+  // Returns a neighbour whose writes are of middling size.
+  const Writer& run_flood() {
+    // Each link between replicas carries 8 MB/s, in order.
+    constexpr Nanos kTimeForAByte = 125;
+    world.network().filter = [this](const sim::Packet& packet) {
+      if (packet.is_reply || !packet.from.starts_with("ledger")) return Nanos{0};
+      Nanos& free = free_at_[{packet.from, packet.to}];
+      free = std::max(free, world.now()) + std::ssize(packet.bytes) * kTimeForAByte;
+      return free - world.now();
+    };
+    add_quiet_writers(3);
+    const Writer& middling = writers_.emplace_back(*this, 50, "beta", 50'000, 100 * kMillisecond);
+    claim(kWeb);
+    for (ChainId id = 1000; id < 1080; ++id) flood_.emplace_back(*this, id, "zeta", 300'000, 0);
+    world.run_for(8 * kSecond);
+    return middling;
+  }
+
   Nanos slowest_write() const { return std::ranges::max(writers_ | std::views::transform(&Writer::slowest)); }
 
   std::deque<Writer> writers_;
+  std::deque<Writer> flood_;
+  std::map<std::pair<std::string, std::string>, Nanos> free_at_;
   int reports_ = 0;
   std::set<std::pair<std::string, std::string>> handshakes_;
 };
@@ -165,35 +187,26 @@ class BusyLedgerOfEdition5 : public BusyLedger {
 };
 
 TEST_F(BusyLedgerOfEdition5, ATenantThatFloodsFromManyVerifiersWaitsAlone) {
-  // Each link between replicas carries 8 MB/s, in order.
-  constexpr Nanos kTimeForAByte = 125;
-  std::map<std::pair<std::string, std::string>, Nanos> free_at;
-  world.network().filter = [&](const sim::Packet& packet) {
-    if (packet.is_reply || !packet.from.starts_with("ledger")) return Nanos{0};
-    Nanos& free = free_at[{packet.from, packet.to}];
-    free = std::max(free, world.now()) + std::ssize(packet.bytes) * kTimeForAByte;
-    return free - world.now();
-  };
-  add_quiet_writers(3);
-  const Writer& middling = writers_.emplace_back(*this, 50, "beta", 50'000, 100 * kMillisecond);
-  claim(kWeb);
-  std::deque<Writer> flood;
-  for (ChainId id = 1000; id < 1080; ++id) flood.emplace_back(*this, id, "zeta", 300'000, 0);
-  world.run_for(8 * kSecond);
+  const Writer& middling = run_flood();
   EXPECT_LT(slowest_write(), 300 * kMillisecond);
   EXPECT_GT(middling.saved, 20);
   EXPECT_EQ(get("/v1/chains/web/verdicts")->body["freshness"]["behind"], false);
 
   const auto flood_saved = [&] {
     int saved = 0;
-    for (const Writer& writer : flood) saved += writer.saved;
+    for (const Writer& writer : flood_) saved += writer.saved;
     return saved;
   };
   EXPECT_GT(flood_saved(), 150);  // Of the 213 that the links could carry.
-  for (Writer& writer : flood) writer.stopped = true;
+  for (Writer& writer : flood_) writer.stopped = true;
   const int before = flood_saved();
   world.run_for(6 * kSecond);
   EXPECT_GE(flood_saved(), before + 78);  // Every write that was held back or refused.
+}
+
+TEST_F(BusyLedger, Open_N8500_AFloodDelaysNoNeighboursWriteByOver300Ms) {
+  run_flood();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowest_write(), 300 * kMillisecond), "slowest_write");
 }
 
 TEST_F(BusyLedger, AnswersOneReadInATurn) {
