@@ -1,6 +1,6 @@
 # Q11: Deeds that are only doubted page nobody.
 
-Status: fixed
+Status: open
 Class: CLEAN
 
 **Found by** a tester (a model), on the real programs at 144d76e4. The figures of how it showed are from that report, and not our own runs.
@@ -9,8 +9,11 @@ Class: CLEAN
 
 **Cause.** `severity_of` went only by one incident's span.
 
-**Fix.** Spells of unknown contents add up, and an excuse under which packets were missing or extra beyond what the gap explains is `suspect`, and a warning at once. [The design](../which-doubts-page.md) says which deeds no count can show. Forged ICMP is now a finding. It takes edition 6.
+**Fix.** Spells of unknown contents add up, and an excuse under which packets were extra beyond what the gap explains is `suspect`, and a warning at once. [The design](../which-doubts-page.md) says which deeds no count can show. Forged ICMP is now a finding. It takes edition 6.
 
-**Cost.** A suspicion is told about 4 s after the excuse ends. A packet that a link truly loses during a restart pages too.
+**Cost.** A suspicion is told about 4 s after the excuse ends.
 
-**Test.** `Suspects.Q11_*` and `ManyTaps.Q11_*`. `tests/bugs/core/doubted_deeds_page_nobody.py` passes, and so does its control. It has no mark, since it has not had 20 runs under load.
+**Still open.** A drop under a restart's excuse raises only `info`, as in 0.7.0, and so do injections that are fewer than the packets on their way to the witness as it comes back.
+Judging missing packets too was tried and undone, since it paged for plain restarts of busy chains ([N8086](N8086-plain-restart-reads-suspect.md)).
+
+**Test.** `Suspects.Q11_*` and `ManyTaps.Q11_*`. `Suspects.Open_Q11_SoDoesADrop` is expected to fail. `tests/bugs/core/doubted_deeds_page_nobody.py` passes, and so does its control. It has no mark, since it has not had 20 runs under load.

@@ -57,19 +57,20 @@ bool GapBalance::is_suspect(const Spell& spell) const {
     twins += is_translated ? spell.shadowed[place]
                            : std::clamp<int64_t>(spell.surplus[place], 0, spell.shadowed[place]);
   }
-  if (surplus >= 0 && surplus <= std::min(twins, kMostTwins)) return false;
+  // A deficit proves nothing: the core gives up packets that are on their way near a gap, though the witness
+  // may yet log them.
+  if (surplus <= std::min(twins, kMostTwins)) return false;
   const std::string function = layout_.tap_name(spell.blind.point);
   for (size_t point = 0; point < layout_.points(); ++point) {
     const bool is_own = point > 0 && point < layout_.exit() && layout_.tap_name(point) == function;
     if (!is_own && recovery_.troubled_until(point) > since) return false;
   }
-  // Only a tagger's packets are known to be missing. And an inline witness drops what comes while it is down.
+  // Only a tagger's packets are known to be missing.
   const size_t hop = (spell.blind.point - 1) | 1;
   const auto makes_packets = [](const decide::Hop& each) {
     return each.rules.may_send || each.rules.may_answer || each.rules.recuts;
   };
-  if (std::ranges::any_of(shape_ | std::views::take(hop + 1), makes_packets)) return false;
-  return surplus > 0 || (!shape_[hop].rules.may_drop && recovery_.is_in_kernel(spell.blind.point));
+  return std::ranges::none_of(shape_ | std::views::take(hop + 1), makes_packets);
 }
 
 }  // namespace cw::verify

@@ -10,9 +10,8 @@
 namespace cw::verify {
 
 // A blind witness excuses any number of packets, but explains only those that passed it. Each of those is
-// missing on the hop above it, and extra on the hop below. If the two counts differ by more than the
-// functions' permissions allow, some packet was lost or added under the excuse, and that time gets a
-// `suspect` record.
+// missing on the hop above it, and extra on the hop below. If more are extra than missing, and no function
+// may make packets, some packet was added under the excuse, and that time gets a `suspect` record.
 //
 // The counts say nothing while any other tap has trouble too, nor of a connection with identical packets,
 // since one of those may come out in another's place. They are not saved, so a new owner gives none for
