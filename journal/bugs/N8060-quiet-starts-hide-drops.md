@@ -14,5 +14,5 @@ It still covers a packet whose header a new owner has yet to learn, for up to 3 
 
 In edition 5 such a device also held the log back for as long as the keeper waited for Linux's lock. It no longer does.
 
-**Test.** `PortsTest.N8060_*`, `KeeperTest.N5304_AndInEdition5*`, `PortDoubts.N8060_*`, and `tests/bugs/cloud/quiet_starts_hide_drops.py`, which alone covers the routed link. No test covers the count.
+**Test.** `PortsTest.N8060_*`, `KeeperTest.N5304_AndInEdition5*`, `PortDoubts.N8060_*`, and `tests/bugs/cloud/quiet_starts_hide_drops.py`, which alone covers the routed link. No test covers the count. `PortDoubts.N8060_*` passed before too: it guards against N8061's fix widening this lapse.
 The script has no mark, since it was not run 20 times under load. `PortsTest.R802_FramesThatWait*` asked for the lapse in edition 5 too. That half is now `Open_R802_*`.
