@@ -28,8 +28,9 @@ Access Access::of(const Connection& connection) {
   const uint64_t rest = uint64_t{std::bit_cast<uint32_t>(connection.vlans)} << 32 | port << 16 |
                         uint64_t{connection.proto} << 8 | uint64_t{connection.family} << 1 |
                         (is_answer ? 1 : 0);
-  return {hash_with(rest * 0x9e37'79b9'7f4a'7c15, is_answer ? connection.src : connection.dest),
-          is_answer ? connection.dest : connection.src};
+  // Whoever receives may stop, so an answer's service is of one receiver.
+  const uint64_t to = hash_with(rest * 0x9e37'79b9'7f4a'7c15, connection.dest);
+  return {is_answer ? hash_with(to, connection.src) : to, is_answer ? connection.dest : connection.src};
 }
 
 uint32_t Access::print() const { return static_cast<uint32_t>(hash_with(service, client) >> 32); }

@@ -56,9 +56,10 @@ class Released(unittest.TestCase):
                 if "findings" in old:
                     old.pop("summary", None)  # It is not stored, but worded from them.
                 if restored and words[0] == "incidents" and old["type"] != "settings_changed":
-                    # Nor is this. It is given only under the present settings, and a restore makes new ones.
-                    old.pop("settings_version", None)
-                    self.assertNotIn("settings_version", new)
+                    # Nor are these. They are given only under the present settings, and a restore makes new ones.
+                    for name in "settings_version", "taps":
+                        old.pop(name, None)
+                        self.assertNotIn(name, new)
                 if words[0] == "hours" and "watched" not in old["total"]:  # V506: it was only of counted packets.
                     self.assertIsNone(new["total"]["coverage"])
                     old = old | {"total": dict(old["total"])}

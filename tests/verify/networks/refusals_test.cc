@@ -165,6 +165,26 @@ TEST_P(Refusals, V102_OrAllClientsButOne) {
   EXPECT_THAT(told(login, 20 * kMillisecond, every_second), ElementsAre(Pair("labelled", 200)));
 }
 
+Offer answer_to(uint32_t client, uint32_t nth) {
+  return Offer{.src = kServer, .dest = client, .src_port = 53, .dest_port = query(nth).src_port};
+}
+
+TEST_P(Refusals, N8090_AGuestMayStopWhileItsNeighbourUsesTheSameServer) {
+  PlayedChain::Counts counts =
+      told([](uint32_t nth) { return answer_to(kClient + nth % 2, nth); }, 20 * kMillisecond,
+           [](uint32_t nth) { return nth >= 100 && nth % 2 == 1; });
+  EXPECT_LE(counts["ordinary"], is_count() ? 51 : 0);
+  EXPECT_EQ(counts["ordinary"] + counts["labelled"], 150);
+}
+
+TEST_P(Refusals, Open_N8099_ALinkThatDropsTheAnswersToHalfOfAllClientsGetsNoLabel) {
+  const auto scattered = [](uint32_t nth) {
+    return answer_to(kClient + (nth % 2 == 0 ? nth % 4 * 500 + nth : 450 + nth), nth);
+  };
+  PlayedChain::Counts counts = told(scattered, 20 * kMillisecond, every_second);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(counts["labelled"], 0), "labelled");
+}
+
 TEST_P(Refusals, V102_AGuestMayStartLate) {
   EXPECT_THAT(told([](uint32_t nth) { return query(nth); }, 20 * kMillisecond,
                    [](uint32_t nth) { return nth < 200; }),
