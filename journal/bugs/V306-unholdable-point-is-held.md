@@ -9,7 +9,7 @@ Class: HARM
 
 **Cause.** A frame joined any queue of its chain on its CPU, whatever its hook.
 
-**Fix.** A queue belongs to one hook, and a frame with an obstacle waits only behind its own connection. One point's obstacle also stops its whole chain's spells, until that point has had no frame for 2 s. So `status` is steady, and no unheld frames pass held ones to show a link the spells.
+**Fix.** A queue belongs to one hook, and a frame with an obstacle waits only behind its own connection. One point's obstacle also stops its whole chain's spells, until that point has had no frame for 2 s. Since [N8067](N8067-one-quiet-port-ends-a-chains-holds.md), it must also have over a fifth of the chain's frames. So `status` is steady, and no unheld frames pass held ones to show a link the spells.
 
 **Cost.** Such a chain needs a neighbour to be clean. A chain with several busy ports takes a queue for each.
 

@@ -55,6 +55,17 @@ TEST_P(ShapeTest, V306_AChainWithOnePointThatCannotBeHeldHoldsNothingAndSaysSo) 
   });
 }
 
+TEST_P(ShapeTest, N8067_AQuietPointThatCannotBeHeldLeavesTheOthersHeld) {
+  OwnNetwork::run("ip link add name shaper up type ifb");
+  pb::Chain settings = chain_at("t", 1);
+  settings.mutable_tagger()->add_points("shaper:tx");
+  start_chain(settings, kShut);
+  wait_until([&] {
+    send_frame("shaper", numbered_frame(1));
+    return send_many(numbered_frame(1)) > 0;
+  });
+}
+
 TEST_P(ShapeTest, V310_FramesThatAChainLeavesOutRunNoGate) {
   pb::Chain settings = chain_at("t", 1);
   settings.add_select("udp dst port 4789");
