@@ -100,3 +100,6 @@ The only cure left is to hold nothing on Debian 12, whose chains must read clean
 
 **Reopened once more,** since holding nothing is safe, and traffic comes before coverage. The case that was left, a flood at a veth's `rx`, is mended by [N7700](N7700-moving-sender-reordered-on-old-kernels.md)'s rule: nothing is held there unless `ksoftirqd` is real-time.
 So `CgroupHarmTest` has only its `tx` cases, and `RxHarmTest.N7700_N1391_*` checks the refusal. Tap devices and `tx` points are still held. What the proof leaves is another's flood on that CPU, which passes no point, in the moments named above. No run has shown that.
+
+**Review of what is left,** by a second model. The proof holds only as a choice between never holding on 6.1 and a small risk. And "another's flood" is too narrow. A container's flood by a veth and a bridge to a `tx` point, which the manual advises, fills the backlog before any hook, and `survey_sent` does not ask where a frame came in.
+So the chain's own flood keeps the risk. That is by reading; the model tried N7700's reordering there on 6.1, and saw none in 80 s. It also found `CgroupHarmTest` less strict than it was: a tap device's `rx` is still held on 6.1, and has no flood test of the prod. That case has not been added.

@@ -12,6 +12,8 @@ Class: HARM
 **Fix.** None; the manual states it.
 
 **Proof.** A MAC in the timing needs some packets to leave closer together than they came ([N2323](N2323-release-overflows-short-shaper.md)). Take two paths that are the same up to the exit's point. Behind it one is free, and the other has a policer of just the flow's rate. Every tap logs the same on both. So a tagger holds on both or on neither: it loses packets on the second, or has no clean block on the first. The verdicts are right, since the chain has delivered those packets.
-That does not cover a qdisc on the exit's own interface, whose length an exit could report. That was not built. No second model has checked this yet.
+That does not cover a qdisc on the exit's own interface, whose length an exit could report. That was not built, and is open as [N8150](N8150-qdisc-on-the-exits-own-interface.md).
+
+**Review of the proof,** by a second model. It holds for a queue that no node can see. The reservation is N8150, which is where a guest's inbound limit usually is.
 
 **Test.** `tests/bugs/plane/loss_behind_the_exit_never_ends.py` first asked that the losses end. It now checks that no more are lost than were held, and that no link is accused. It passed its one run, and has no mark.
