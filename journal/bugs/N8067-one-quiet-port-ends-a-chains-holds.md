@@ -9,9 +9,10 @@ Class: CAUTIOUS
 
 **Cause.** [V306](V306-unholdable-point-is-held.md)'s fix barred the whole chain for 2 s after any surveyed frame that found an obstacle.
 
-**Fix.** A point's obstacle always stops its own frames from being held, but the other points' only while the chain lacks credit. Each surveyed, gated frame earns one credit if its point has no obstacle, and costs four if it has. A chain keeps at most 64, and needs 8.
+**Fix.** A point's obstacle always stops its own frames from being held, but the other points' only while the chain lacks credit. Each surveyed, gated frame earns one credit if its point has no obstacle, and costs four if it has. A chain keeps at most 256, and needs 64.
 So the bar stands where over a fifth of the frames cannot be held. A chain begins with none, so one with two busy points still holds nothing from its first frame. The fifth is a choice, and was not tuned.
 
+We first tried 64 and 8. Then V306's script warned more than once, and read 58% clean with 80% of its frames unholdable, though no packet was harmed. We take it that short bursts at the good port lifted the bar. With the larger numbers it warns once.
 To count only gated frames would have mended only the case with `select`. To drop the bar would have made `status` flicker, and let many unheld frames show a link the spells.
 
 **Cost.** Below that share, a few frames pass the spells unheld, as in 0.7.0, and `status` does not name their port. A surveyed frame costs one more look at an array, which was not measured. The warning still names no interface.
