@@ -17,4 +17,4 @@ To count only gated frames would have mended only the case with `select`. To dro
 
 **Cost.** Below that share, a few frames pass the spells unheld, as in 0.7.0, and `status` does not name their port. A surveyed frame costs one more look at an array, which was not measured. The warning still names no interface.
 
-**Test.** `ShapeTest.N8067_*`. `tests/bugs/plane/one_quiet_port_ends_a_chains_holds.py` read 0% clean before the fix, and 96% after it, with `--select` too. It ran once each way, and has no mark.
+**Test.** `ShapeTest.N8067_*`. Without the fix it saw no frame held in 45 s. `tests/bugs/plane/one_quiet_port_ends_a_chains_holds.py` read 0% clean before the fix, and 96% after it, with `--select` too. It ran once each way, and has no mark.

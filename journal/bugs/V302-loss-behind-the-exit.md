@@ -16,4 +16,5 @@ That does not cover a qdisc on the exit's own interface, whose length an exit co
 
 **Review of the proof,** by a second model. It holds for a queue that no node can see. The reservation is N8150, which is where a guest's inbound limit usually is.
 
-**Test.** `tests/bugs/plane/loss_behind_the_exit_never_ends.py` first asked that the losses end. It now checks that no more are lost than were held, and that no link is accused. It passed its one run, and has no mark.
+**Test.** `tests/bugs/plane/loss_behind_the_exit_never_ends.py` first asked that the losses end. It now checks that no more are lost than were held, that none is overtaken, and that no link is accused. It passed its one run in this form, and has no mark.
+The second model found the bound loose: 3.6 times its run's loss would pass, and nothing checks which packets were lost. That is still so.

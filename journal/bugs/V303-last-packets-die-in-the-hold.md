@@ -20,4 +20,4 @@ That could wait, for `max_delay` at most, until the hook's queue has left. Nobod
 
 **Cost.** The blocks around such a stop read `tap_overflow`. A held frame costs about eight more reads of the kernel's memory.
 
-**Test.** `HoldLossTest.V303_*` and `V403_*`, which fail without the lapse. `tests/bugs/plane/last_packets_die_in_the_hold.py` first asked that nothing be lost. It now checks the limit: only a stop's last frame is lost, with no finding, and as many are in doubt. In 40 stops aimed at holds, 15 were lost and none accused.
+**Test.** `HoldLossTest.V303_*` and `V403_*`, which fail without the lapse. `tests/bugs/plane/last_packets_die_in_the_hold.py` first asked that nothing be lost. It now checks the limit: only a stop's last frame is lost, with no finding, and as many read `tap_overflow`. A second model found that any doubt had counted, and that no loss was demanded; both are mended. In its one run since, 23 were lost in 40 stops, and none accused.

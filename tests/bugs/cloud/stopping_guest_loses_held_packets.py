@@ -1,4 +1,5 @@
 """A virtual machine sends its last datagram and exits, 12 times. Only that one may be lost, with no finding (V403).
+At least as many must read `tap_overflow`, and not intact.
 
 A tap device hands a frame to the switch before the write returns, so without a tagger none can be lost. Each life
 ends with a datagram that has not yet arrived when its write returns, as about one in eight has not. The device stays,
@@ -46,10 +47,13 @@ def job(cloud):
         last.add(sent[-1])
         time.sleep(0.1)
         receive()
-    found = findings(cloud.verdicts())
-    lost = set(sent) - arrived
+    verdicts = cloud.verdicts()
+    found, lost = findings(verdicts), set(sent) - arrived
+    assert lost or CONTROL, "no exit met a held datagram"
+    doubted = sum(row["packets"] for row in verdicts if row.get("reason") == "tap_overflow" and not row.get("intact"))
     is_harmed = bool(lost if CONTROL else lost - last)
-    return is_harmed or bool(found), f"{len(lost)} of {len(sent)} datagrams were lost, and the findings are {found}"
+    return is_harmed or doubted < len(lost) or bool(found), (
+        f"{len(lost)} of {len(sent)} datagrams were lost, {doubted} read tap_overflow, and the findings are {found}")
 
 
 main(job)

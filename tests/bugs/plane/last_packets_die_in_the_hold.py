@@ -1,7 +1,7 @@
 """V303. What a guest sends just before its interface goes is lost in the hold, and the first link was accused.
 
 The loss is a stated limit. Only a frame that is held as its port goes may be lost, which here is the last of each stop.
-None may read as tampering, and each must be in a block that is neither clean nor intact.
+None may read as tampering, and at least as many must read `tap_overflow`, and not intact.
 
 The guest is a tap device, as a virtual machine has, on the first link's bridge. It sends 100 datagrams a second.
 Forty times, its port is set down just after a write has returned, as when it is shut down or migrated. With no hold,
@@ -68,7 +68,8 @@ def test():
     sent, got, last = Job(None, guest, stops).result()
     verdicts = cluster.verdicts(wait=4)
     lost = set(range(sent)) - got
-    doubted = sum(row.get("packets") or 0 for row in verdicts if row["verdict"] != "clean" and not row.get("intact"))
+    assert lost or CONTROL, "no stop met a held frame"
+    doubted = tally(row for row in verdicts if not row.get("intact")).get("tap_overflow", 0)
     return bool(lost - (set() if CONTROL else last)) or doubted < len(lost) or bool(findings(verdicts)), (
         f"in {stops} stops, {len(lost)} of {sent} datagrams were lost; "
         f"findings {findings(verdicts)}, verdicts {tally(verdicts)}")

@@ -1,6 +1,7 @@
 """V302. A short queue behind the exit loses packets to the holds for ever, and all reads clean.
 
-That is a stated limit (holding.md). Only held packets and the next may be lost, and no link may be accused.
+That is a stated limit (holding.md). No more may be lost than were held, none may be overtaken, and no link may be
+accused.
 
 The receiver sits behind a shaper of 400 Mbit/s with a queue of 2,500 bytes, in a namespace just behind the exit's
 point. The client leaves 66 us or more between datagrams, so none need wait there. After 15 s for the tagger to
@@ -33,9 +34,11 @@ def test():
     verdicts = cluster.verdicts(wait=2)
     is_unseen = not CONTROL and "--inside" not in sys.argv
     held = cluster.metric("tagger", "tap_delayed_total")
-    return (first["lost"] + later["lost"] > held or bool(findings(verdicts)) if is_unseen else later["lost"] > 0), (
+    overtaken = first["overtaken"] + later["overtaken"]
+    is_harmed = first["lost"] + later["lost"] > held or bool(findings(verdicts)) if is_unseen else later["lost"] > 0
+    return is_harmed or overtaken > 0, (
         f"lost {first['lost']} of {first['sent']} in the first 15 s, "
-        f"and {later['lost']} of {later['sent']} in the next; "
+        f"and {later['lost']} of {later['sent']} in the next; {held} held, {overtaken} overtaken; "
         f"verdicts {tally(verdicts)}, findings {findings(verdicts)}, healthy: {cluster.healthy()}, "
         f"warnings {warnings(cluster)}")
 
