@@ -14,3 +14,5 @@ The first tenant read a stranger's addresses and ports in 1,000 `drop` findings.
 
 **Test.** `PortsTest.V405_*`, and `tests/bugs/cloud/host_mac_gives_a_port_to_a_stranger.py`. `PortsTest.N4601_NoGuestCanShowAHostEndsAddress` took a veth whose other end was a stranger's, and now needs both ends.
 The script has no mark, since it was not run 20 times under load.
+
+**Left to check** (by a model's reading, not run). Such a port's lapse covers its neighbours too in edition 5, on a routed link and in a count, as N8060's and N8062's did. So may a new tap device's, for 3 s after a new owner (Q26).
