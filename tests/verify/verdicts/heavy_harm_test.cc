@@ -239,7 +239,8 @@ class Stall : public HeavyHarm {
     const Nanos until = chain_.world.now() + time;
     chain_.play = [&, until, lost_first](size_t hop, const Datagram& datagram) {
       if (hop != 0 || chain_.world.now() >= until) return false;
-      if (++lost_ > lost_first && lost_ <= lost_first + 1000)
+      ++lost_;
+      if (lost_ > lost_first && lost_ <= lost_first + 1000)
         chain_.deliver(hop, datagram, until - chain_.world.now());
       return true;
     };
