@@ -46,3 +46,5 @@ that function, and is of that connection or the pool. Behind a NAT it doubts tho
 `Played.Open_K3_TheBlockOfAPacketThatIsLetGoLateAndDroppedIsNotVouchedFor` show the limit, which [the manual](../../docs/reference/verdicts.md#when-a-late-packet-is-a-dropped-one) states.
 
 **Cost.** 40 bytes for each such packet while it is in the chain. A checkpoint of edition 5 does not hold them. Whether a closed block is vouched for can depend on how soon its MAC was confirmed.
+
+**Reviewed.** A second model accepts the proof for blocks that are already judged. For a block that is closed but not yet judged it calls the limit a choice, and not proven.

@@ -29,3 +29,5 @@ Past its caps the core says less, as everywhere: it awaits 1,024 packets on a li
 **Cost.** A chain is 1.5 s further behind while a joiner's tap is down, for 7 s at most. The taps keep runs for 9 s while a packet is awaited. A chain with no joiner pays nothing for each packet.
 
 **Test.** `AnInstanceThatJoins.N4664_*`. The one that checks for false accusations passes either way.
+
+**Reviewed.** A second model found these cases sound for single packets, and one more: an instance that is listed again ([N8092](N8092-rejoiner-hides-drops.md), open).

@@ -9,4 +9,4 @@ Class: WRONG
 
 **Rule.** A copy labels a finding of its connection by either tag.
 
-**Test.** `Switched.N4723_*` checks that pairing, and `Migration.N5305_AndUnder*` the whole case.
+**Test.** `Migration.N5305_AndUnder*` and `Copies.*/NewKey` check the whole case. The unit test of the pairing went with the code that it tested; a second model finds these less exact.

@@ -35,3 +35,5 @@ It cannot be a finding. If the move goes on, the guest reads that very frame whe
 For the first two, the cluster should tell an exit which of its rows have a twin on another server, and the exit should mark those ports' unread frames. That changes the rows' messages, and we had no time for it.
 
 **Test.** `UnreadPort.V411_*` and `PortsTest.V411_*`. `tests/bugs/cloud/migrations_target_swallows_packets.py` passes, and with `--routed` is expected to fail.
+
+**Reviewed.** A second model accepts the proof for ports that are both read.

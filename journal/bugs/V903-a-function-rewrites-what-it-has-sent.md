@@ -1,6 +1,6 @@
 # V903: A function that sends from a page and then rewrites it changes what the receiver reads, and all is clean.
 
-Status: fixed
+Status: open
 Class: CLEAN
 
 **Found by.** A tester (a model), on 0.7.0. A relay used `sendfile` from one page, and the receiver read other bytes in 38 of 40 datagrams.
@@ -23,3 +23,6 @@ Its sender's CPU went from 0.6 to 0.8 ns a byte. With `send` it was 4.3 to 5.4 b
 A merged frame needs up to 128 KiB in one piece, so a host with fragmented memory may read `tap_overflow` for such senders. We saw none.
 
 **Test.** `LentPagesTest.V903_*`, also on Debian 12's kernel. `tests/bugs/field/relay_rewrites_delivered_packets_clean.py` is the tester's script. It has no mark, since it has not had 20 runs under load.
+
+**Why it is open again.** A second model read the argument under "What it relies on", and did not accept it. As it recalls that CVE, a write to cached files needs ESP or rxrpc, and privileges.
+So an older kernel that blocks those can still be trusted, and there a plain UDP `sendfile` still evades the taps. That was not run. Its proposal is to copy every frame with pages that is not TCP.
