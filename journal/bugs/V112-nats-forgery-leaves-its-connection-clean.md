@@ -17,3 +17,5 @@ If its bounds reach into a second block, or it becomes a stray, the blocks that 
 **Cost.** A real change in a NAT whose witness cannot tell the connection has a sequel too.
 
 **Test.** `ANatThatDropsAndForges.V112_*` fails without the fix, with and without `may_drop`. `tests/bugs/core/nat_forgery_leaves_connection_clean.py` is the tester's script. It has no mark, since it has not had 20 runs under load.
+
+**It caused** [N8152](N8152-nat-that-drops-and-alters-is-said-to-forge.md), which is fixed.

@@ -1,4 +1,6 @@
 // A guess vouches for nothing: neither at what a function made of a packet, nor at its having blocked one.
+#include <set>
+
 #include "tests/verify/verdicts/expect.h"
 #include "tests/verify/verdicts/played_chain.h"
 
@@ -51,6 +53,33 @@ TEST(ANatThatDropsAndForges, V112_LeavesNeitherConnectionClean) {
       EXPECT_TRUE(names(chain.saved().verdicts, kSecondPort));
     }
   }
+}
+
+// Two connections take turns. The NAT alters a packet of the first, and drops the next, while it holds that
+// one.
+TEST(ANatThatDropsAndAlters, N8152_IsNotSaidToForge) {
+  constexpr uint32_t kAltered = 1000;
+  PlayedChain chain(1, {"nat"},
+                    [](pb::Chain& settings) { settings.mutable_functions(0)->set_may_drop(false); });
+  chain.world.run_for(30 * kSecond);
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    if (hop != PlayedChain::kFirewall) return false;
+    const uint32_t serial = PlayedChain::serial(datagram);
+    if (serial == kAltered + 1) return true;
+    chain.deliver(
+        hop, PlayedChain::packet(serial == kAltered ? kForged : serial, kFirst + serial % 2 + kTranslated),
+        20 * kMillisecond);
+    return true;
+  };
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth, kFirst + nth % 2); }, 5 * kMillisecond,
+             10 * kSecond);
+  std::multiset<std::pair<Kind, int>> told;
+  for (const Verdict& verdict : chain.saved().verdicts) {
+    for (const Finding& finding : verdict.findings)
+      told.emplace(finding.kind, finding.connection ? finding.connection->dest_port % kTranslated : -1);
+  }
+  EXPECT_THAT(told, testing::UnorderedElementsAre(Pair(Kind::kModify, kFirst % kTranslated),
+                                                  Pair(Kind::kDrop, kSecondPort % kTranslated)));
 }
 
 // The firewall seems to block one packet of a stream. So much later it is past the firewall, by some way.

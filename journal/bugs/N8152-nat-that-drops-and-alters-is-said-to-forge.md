@@ -1,0 +1,19 @@
+# N8152: A NAT that drops in one connection and alters in another is also said to inject.
+
+Status: fixed
+Class: WRONG
+
+**Found by.** CI, on the merged fixes: `Fixed_N5300_reloads_hide_deeds` had a sequel `inject` for a fifth of 205 changes, with no reload too. [V112](V112-nats-forgery-leaves-its-connection-clean.md)'s fix caused it, and no release had it.
+
+**Cause.** Inside a NAT, a missing packet was told with the first extra one of any connection. So a drop took the altered form of its neighbour, and the neighbour was told as the drop.
+0.7.0 did so too, and only named the wrong connections. V112's fix saw two connections in one change, and added a forgery.
+
+**Fix** (`Teller::tell_alone_or_altered`). Two halves of one connection go together before it comes to a guess. A guess also waits until the hop has given up all packets that the extra one may be.
+
+**What failed.** The first half alone left 17 to 24 of about 195: the drop was ready 20 ms before the altered packet counted as missing.
+
+**Not chosen.** Letting the script pass over such sequels, which would have kept a false accusation.
+
+**Cost.** A change whose connection the witness cannot tell waits as long as an injection does.
+
+**Test.** The script, unchanged, and `ANatThatDropsAndAlters.N8152_*`. No second tester has tried this fix.
