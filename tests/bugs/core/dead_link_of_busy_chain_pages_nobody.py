@@ -4,8 +4,6 @@
 With `--control` the chain carried 30 packets/s before.
 """
 
-# Open: N8029
-
 import os
 
 from harness import Cluster, chain, main

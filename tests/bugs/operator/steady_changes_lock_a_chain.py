@@ -5,8 +5,6 @@ A second exit is listed and taken away in turn, as when guests come and go on ot
 and all 140 must be accepted. The control makes as many, but rests for 10 s after the first 70.
 """
 
-# Open: N8041
-
 import sys
 import time
 
