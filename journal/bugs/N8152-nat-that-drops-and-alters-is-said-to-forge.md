@@ -17,4 +17,4 @@ The wait then let a later packet take a guess's mate, and with it the proof of i
 
 **Cost.** A change whose connection the witness cannot tell waits as long as an injection does. In 1 of 30,000 such histories (seed 29035) the findings are still not as many as the deeds. 0.7.0 had none, and it was not traced.
 
-**Test.** The script, unchanged, and `ANatThatDropsAndAlters.N8152_*`. No second tester has tried this fix.
+**Test.** The script, unchanged, and `ANatThatDropsAndAlters.N8152_*`. The latter fails without the fix. No second tester has tried the fix. A second model read it, and found no defect, but that the wait for a proof has no deadline of its own.

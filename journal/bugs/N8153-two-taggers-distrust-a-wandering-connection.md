@@ -10,5 +10,5 @@ No frame was counted as overtaken, and the numbered packets came whole and in or
 
 **Cause.** Not traced. That wait and that reason are new with [the rule of holding](../rule-of-holding.md). The likeliest is that each tagger's CPUs wait for the other's, up to `kLongestTurn` each time, which is N6554's kind in small.
 
-**The test is weaker until this is mended.** It demanded no distrust at all. It now demands that no frame was overtaken, so it would miss the second tagger's distrust for late releases, or for a lost frame of the noise.
+**The test is weaker until this is mended.** It demanded no distrust at all. It now demands that no frame was overtaken, so it would miss the second tagger's distrust for late releases, for a filter, or for a lost frame of the noise. A second model confirmed that by reading.
 Put `EXPECT_EQ(other->stats().gates.harms, 0)` back with the fix. This bug has no expected-fail test, since it shows in only a fifth of runs.
