@@ -1,6 +1,6 @@
 # N7202: While guests stop, a chain is now and then over 2 s behind for a moment, and `status` says `STUCK`.
 
-Status: open
+Status: fixed
 Class: LATE
 
 **Found by.** A developer (a model), who sampled the lag every 10 ms in sixty runs of the simulated cloud, of 20 s and with a new key in each.
@@ -12,6 +12,6 @@ Class: LATE
 
 Those verdicts are late indeed, so `status` is right.
 
-**Plan.** For the second, wait for each block only until its own 1.65 s have been read, unless the host is replaying. For the first, give a round's earlier blocks their verdicts before its later ones are settled.
+**Fix.** For the first, [an old block is settled by itself](../giving-up-a-mac.md). For the second, a block stops waiting once the new log has been read past its deadline, unless its host may be replaying.
 
-**Test.** None fails for it.
+**Test.** `Lateness.N7202_AQuietGuestStaysCurrentThroughANewKey` gave up to 2.49 s before. `Jamming.K90_WithDenseTamperingLeavesVerdictsOnTime` holds the first part. The sixty runs of the cloud were not sampled again.

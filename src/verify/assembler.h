@@ -10,13 +10,6 @@
 
 namespace cw::verify {
 
-// How far the timing of the tagger's packets has been read. Times are on the tagger's clock.
-struct TimingProgress {
-  Nanos read = kLongAgo;    // Every carrier before this has been offered.
-  Nanos listed = kLongAgo;  // The manifest is complete up to this.
-  uint64_t waiting = 0;     // Packets that it lists, and that have not been offered.
-};
-
 // Deals the packets that the tagger sent into blocks, as its manifest says, and has their timing read.
 //
 // A run is dealt at once, so that whatever the core says of a packet finds its block. Its timing is read

@@ -21,6 +21,13 @@ struct Reading {
   std::vector<Carrier> carriers;
 };
 
+// How far the timing of the tagger's packets has been read. Times are on the tagger's clock.
+struct TimingProgress {
+  Nanos read = kLongAgo;    // Every carrier before this has been offered.
+  Nanos listed = kLongAgo;  // The manifest is complete up to this.
+  uint64_t waiting = 0;     // Packets that it lists, and that have not been offered.
+};
+
 // The tries at confirming one round's blocks from the timing of the packets that follow it. A MacReader makes
 // and feeds it.
 class Carry {
@@ -33,15 +40,16 @@ class Carry {
   // Whether later packets still could.
   virtual bool may_confirm(uint64_t flow) const = 0;
 
-  // Whether so many more packets could still confirm the round's MAC.
-  virtual bool within_reach(uint64_t packets) const = 0;
+  // By how it has fared so far, no packet that reaches the tagger before this will confirm the round's MAC.
+  // It is a forecast, and a wrong one costs only coverage.
+  virtual Nanos no_hope_until(const TimingProgress& /*progress*/) const { return kLongAgo; }
 
   // Whether the MAC had a fair chance.
   virtual bool had_carriers() const = 0;
 
-  // Call it when all the packets that could have confirmed the MAC have come. Whether what they show is still
-  // to be heard, from the tagger or from another chain.
-  virtual bool awaited() { return false; }
+  // Call it when no packet of the chain's own is left that could confirm the MAC by that time. Whether more
+  // is still to be heard, from the tagger or from another chain.
+  virtual bool awaited(Nanos /*deadline*/, const TimingProgress& /*progress*/) { return false; }
 
   // They have all come, and its verdicts wait behind an earlier round's.
   virtual void note_queued() {}

@@ -22,15 +22,28 @@ class GuestCarry : public Carry {
   }
 
   bool may_confirm(uint64_t /*flow*/) const override { return is_open(); }
-  bool within_reach(uint64_t /*packets*/) const override { return true; }
   bool had_carriers() const override { return desk_.result(seat_).had_carriers; }
   bool by_neighbour() const override { return true; }
   void end() override {}
 
+  // A fold that no host has begun to read yet takes a while.
+  Nanos no_hope_until(const TimingProgress& progress) const override {
+    const auto [folds, until] = desk_.outlook(seat_, kLongAgo);
+    if (folds == 0 || progress.listed <= kLongAgo) return kLongAgo;
+    return folds == timing::kMostFolds
+               ? until
+               : std::min(until, std::min(progress.listed, kForever - kQuickestFold) + kQuickestFold);
+  }
+
   // The host's logs are read apart from this chain's, so it may be a poll behind, and more in a replay.
-  bool awaited() override {
+  bool awaited(Nanos deadline, const TimingProgress& progress) override {
+    const auto [folds, hopeless_until] = desk_.outlook(seat_, deadline);
+    if (folds == timing::kMostFolds && hopeless_until > deadline) return false;
     const Nanos now = desk_.now();
-    give_up_at_ = std::min(give_up_at_, std::max(now + patience_, desk_.opened() + kHostReplays));
+    const Nanos replayed = desk_.opened() + kHostReplays;
+    give_up_at_ = std::min(give_up_at_, std::max(now + patience_, replayed));
+    // The next log goes on by the same clock.
+    if (patience_ == kNextFold && now >= replayed && progress.read - kHostBehind > deadline) return false;
     return is_open() && now < give_up_at_ && !was_passed_over();
   }
 
@@ -46,6 +59,7 @@ class GuestCarry : public Carry {
 
  private:
   static constexpr Nanos kHostBehind = 70 * kMillisecond;
+  static constexpr Nanos kQuickestFold = 100 * kMillisecond;
   static constexpr Nanos kNextFold = 1400 * kMillisecond;  // A beat, its MAC and a poll.
   static constexpr Nanos kHostReplays = 3 * kSecond;
 

@@ -19,6 +19,7 @@ class HostCarry : public SpellCarry {
 
   void catch_up(const timing::PathModel& path) override;
   void finish() override;
+  void note_progress(const TimingProgress& progress) override;
 
   // Call it after each pass over the logs.
   std::optional<tap::Question> take_question() override;
@@ -40,6 +41,7 @@ class HostCarry : public SpellCarry {
   timing::Keys keys_;
   tap::Question question_;
   std::vector<tap::Seat> guests_;
+  std::shared_ptr<FoldBoard::Fold> fold_;
   tap::Sum own_;
   std::vector<tap::Sum> shares_;  // As in tap::Round, of the MAC that it tries. Empty while one is missing.
   bool new_shares_ = false;

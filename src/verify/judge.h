@@ -78,7 +78,10 @@ class Judge {
     return log == mark_.log && end_number <= mark_.next_block;
   }
 
+  bool is_settled(Cut cut, const decide::Core& core, const Block* also = nullptr) const;
   bool is_settled(const Round& round, const decide::Core& core) const;
+  std::optional<Cut> early_end(const Round& round, const Block& block, const decide::Core& core) const;
+  void decide_overdue(Round& round, Sitting& sitting);
   void date_mark(Nanos time, const Round& round);
   void span_both_clocks(Nanos& first, Nanos& last, Nanos wall_offset) const;
   void tell(Verdict verdict, Nanos wall_offset, Sitting& sitting);  // Of its dates.
@@ -91,6 +94,7 @@ class Judge {
   void tell_lost_blocks(const Round& next, Reason reason, Sitting& sitting);
   void skip_lost_blocks(Round& round, Sitting& sitting);
   bool decide_round(Round& round, Sitting& sitting);
+  bool decide_next(Round& round, Sitting& sitting, std::optional<Cut> end = std::nullopt);
   void note_queued();
   bool awaits_mac(const Round& round, const Block& block) const;
   uint32_t take_link_talk(const Block& block);

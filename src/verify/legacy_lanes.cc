@@ -47,7 +47,6 @@ class LegacyLanes::Tries : public Carry {
     return own != own_.end() ? !own->second->over() : flow != kPoolFlow && !shared_->ended;
   }
 
-  bool within_reach(uint64_t /*packets*/) const override { return true; }
   bool had_carriers() const override {
     return planned_ > 0 && 4 * shared_->decoder.carriers_seen() >= 3 * planned_;
   }

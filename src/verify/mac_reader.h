@@ -47,6 +47,9 @@ class MacReader {
   // Goes on with MACs that have waited for a guest or an answer.
   void catch_up();
 
+  // Lets the guests know what they can still hope for.
+  void note_progress(const TimingProgress& progress);
+
   // For the tagger. Each needs an answer in the end, if only an empty one.
   std::optional<tap::Question> take_question();
   void answer(const tap::Evidence& evidence);

@@ -22,14 +22,21 @@ struct Origin {
   }
 };
 
+// The end of some of a tagger's packets.
+struct Cut {
+  decide::Place place = 0;
+  Nanos time = 0;  // On the timeline, at the latest.
+};
+
 // A block, from its first packet to its verdict. What nearly every packet touches comes first.
 struct Block {
   // It began before the log was read from. An open-ended record stands for it, even if it is the pool's.
   static constexpr uint64_t kUnknownFlow = UINT64_MAX;
 
   uint64_t sum = 0;
-  Nanos last_seen = 0;   // On the tagger's clock. Its last packet so far was no earlier.
-  uint32_t packets = 0;  // Those that were found for it.
+  Nanos last_seen = 0;           // On the tagger's clock. Its last packet so far was no earlier.
+  decide::Place seen_until = 0;  // And before this place.
+  uint32_t packets = 0;          // Those that were found for it.
   uint32_t policy_changes = 0;
   uint32_t trailers = 0;
   bool guessed = false;    // No evidence shows that those are its own.

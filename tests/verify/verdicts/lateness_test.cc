@@ -27,13 +27,65 @@ TEST(Lateness, AQuietChainIsCurrent) {
   EXPECT_LT(worst_lag([](Rig&) {}), kBehind);
 }
 
-TEST(Lateness, Open_K88_AShortStallLeavesAQuietChainCurrent) {
+TEST(Lateness, K88_AShortStallLeavesAQuietChainCurrent) {
   const Nanos worst = worst_lag([](Rig& rig) {
     rig.verifier().pause();
     rig.run_traffic(400 * kMillisecond);
     rig.verifier().resume();
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(worst, kBehind), "");
+  EXPECT_LT(worst, kBehind);
+}
+
+TEST(Jamming, K90_WithDenseTamperingLeavesVerdictsOnTime) {
+  Nanos delay = 0;
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    for (const double hit : {0.001, 0.03}) {
+      Rig rig({.seed = seed, .rate = 1000, .tamper = {.packets = hit}});
+      rig.jam(0, 200 * kMillisecond);
+      rig.run_traffic(30 * kSecond);
+      delay = std::max<Nanos>(delay, rig.finish().delay.quantile(0.99));
+    }
+  }
+  EXPECT_LE(delay, 2 * kSecond);
+}
+
+// The guests hear from their carrier that its MAC is lost, and do not wait for their own packets.
+TEST(Jamming, K90_LeavesGuestsVerdictsOnTime) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    Rig rig({.seed = seed, .rate = 400}, {{.seed = 10 + seed, .rate = 150}, {.seed = 20 + seed, .rate = 10}});
+    for (size_t chain = 0; chain < 3; ++chain) rig.jam(chain, 200 * kMillisecond);
+    rig.run_traffic(30 * kSecond);
+    rig.finish();
+    for (size_t chain = 0; chain < 3; ++chain) {
+      const Audit audit = rig.audit_of(chain);
+      EXPECT_THAT(audit.wrong, testing::IsEmpty());
+      EXPECT_LE(audit.delay.quantile(0.98), kBehind) << "seed " << seed << ", chain " << chain;
+    }
+  }
+}
+
+// No spell shows at the exit, as where a tagger's gate may not hold.
+TEST(Lateness, K90_NoVerdictWaitsOutAMacThatShowsNothing) {
+  Rig rig({.rate = 100});
+  rig.jam(0, 30 * kMillisecond);
+  rig.run_traffic(30 * kSecond);
+  const Audit audit = rig.finish();
+  EXPECT_THAT(audit.wrong, testing::IsEmpty());
+  EXPECT_LT(audit.delay.quantile(0.9), timing::kCarryLimit);
+}
+
+TEST(Lateness, N7202_AQuietGuestStaysCurrentThroughANewKey) {
+  for (Nanos moment = 4 * kSecond; moment < 7 * kSecond; moment += 150 * kMillisecond) {
+    Rig rig({.rate = 3}, {{.seed = 2, .rate = 30}});
+    rig.run_traffic(moment);
+    rig.change_key(10 * kMillisecond);
+    Nanos worst = 0;
+    for (int look = 0; look < 400; ++look) {
+      rig.run_traffic(10 * kMillisecond);
+      worst = std::max(worst, rig.lag());
+    }
+    EXPECT_LT(worst, kBehind) << moment;
+  }
 }
 
 TEST(Lateness, AQuietChainIsCurrentAgainASecondAfterAMove) {

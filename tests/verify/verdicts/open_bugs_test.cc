@@ -239,18 +239,5 @@ TEST(Tags, K16_NoBlockThatHoldsTwoConnectionsIsNamedAfterOne) {
   EXPECT_GT(named, 0);
 }
 
-TEST(Jamming, Open_K90_WithDenseTamperingLeavesVerdictsOnTime) {
-  Nanos delay = 0;
-  for (uint64_t seed = 1; seed <= 6; ++seed) {
-    for (const double hit : {0.001, 0.03}) {
-      Rig rig({.seed = seed, .rate = 1000, .tamper = {.packets = hit}});
-      rig.jam(0, 200 * kMillisecond);
-      rig.run_traffic(30 * kSecond);
-      delay = std::max<Nanos>(delay, rig.finish().delay.quantile(0.99));
-    }
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(delay, 2 * kSecond), "");
-}
-
 }  // namespace
 }  // namespace cw::lab::open_bugs_test
