@@ -12,7 +12,11 @@ void Counter::claim(Copies& copies, uint32_t end, Ending ending, Tick& tick) {
   const auto entries = std::span(copies.entries.data(), end).subspan(std::exchange(copies.open, end));
   if (ending.fate != Fate::kVouched) {
     if (ending.fate == Fate::kMissing && copies.entered > 1) ending.fate = Fate::kCopies;
-    for (const Copies::Entry& entry : entries) tick.fates.release(entry.id, ending, tick.out);
+    for (const Copies::Entry& entry : entries) {
+      if (copies.entered > 1 && tick.excuses != nullptr)
+        tick.excuses->note_copy(hop_, {source_of(entry.id), entry.connection, entry.lo, entry.hi});
+      tick.fates.release(entry.id, ending, tick.out);
+    }
     return;
   }
   Claim& claim = claims_.emplace_back();

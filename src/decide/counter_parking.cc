@@ -73,6 +73,12 @@ void Counter::expire_parked(Nanos bound, Tick& tick) {
     half.near_gap = true;
     const size_t paid = is_free ? count : tick.teller.pay(half, count);
     if (!is_free) last_missing_ = tick.now;
+    for (size_t at = 0; is_free && tick.excuses != nullptr && at < due.size(); ++at) {
+      const Parked::Entry& each = due[at];
+      if (!each.is_gone)
+        tick.excuses->note_hidden(hop_, {each.source, each.connection, each.lo, each.hi},
+                                  parked_.digests()[at]);
+    }
     Digests unpaid;
     for (size_t at = 0, passed = 0; paid < count && at < due.size(); ++at) {
       if (!due[at].is_gone && passed++ >= paid) unpaid.insert(parked_.digests()[at]);

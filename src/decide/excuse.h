@@ -27,6 +27,11 @@ class Excuses {
 
   virtual Excuse for_extra(int hop, const Seen& exit, const Names& names, Nanos now) = 0;
   virtual Excuse for_missing(int hop, const Seen& entry, const Names& names, Nanos now) = 0;
+  // An entry that it gives up unasked, since it may have left unlogged.
+  virtual void note_hidden(int hop, const Seen& entry, uint64_t digest) = 0;
+  // One of identical entries that have not all come out. While more of them follow, none may be proven
+  // missing.
+  virtual void note_copy(int hop, const Seen& entry) = 0;
 
   // A checkpoint may keep a hop's entries only by their number. It leaves out those that would have an
   // excuse, and the next core says how many of the rest were lost.

@@ -58,8 +58,7 @@ uint64_t Watcher::most_unread(const Hooks::Hook& hook, const LinkCounter& counte
 }
 
 // As at a birth, only for ports whose lapses name their guests.
-std::optional<std::vector<Lapse>> Watcher::lapses_for_unread(const std::set<std::string>& names,
-                                                             Nanos since) const {
+std::vector<Lapse> Watcher::lapses_for_unread(const std::set<std::string>& names, Nanos since) const {
   std::vector<Lapse> lapses;
   const auto add = [&](SideId id, const WantedPoint& wanted) {
     if (!wanted.guest.empty() && wanted.point.direction == Point::Direction::kTx &&

@@ -109,13 +109,13 @@ void Watcher::count_instead(Sink& sink) {
   const auto is_silent = [&](int index) {
     return passed->contains(index) && passed->at(index).received.bytes + passed->at(index).sent.bytes == 0;
   };
-  const auto unread =
-      passed ? lapses_for_unread(stakes->unread, std::max(backlog_.since(), counted_through_)) : std::nullopt;
-  if (unread && (unread->empty() || backlog_.since() < start - kVeryLongWork) &&
+  const auto unread = passed ? lapses_for_unread(stakes->unread, std::max(backlog_.since(), counted_through_))
+                             : std::vector<tap::Lapse>();
+  if (passed && (unread.empty() || backlog_.since() < start - kVeryLongWork) &&
       std::ranges::all_of(stakes->silent, is_silent) && std::ranges::all_of(stakes->gone, has_gone)) {
     const Nanos counted = std::min({heard_at_ - kNewsLag, queues_.owed_from(),
                                     auditor.counted_through(stakes->watched, step_began_at_)});
-    if (counted > counted_through_) std::ranges::for_each(*unread, std::bind_front(&Sink::add_lapse, &sink));
+    if (counted > counted_through_) std::ranges::for_each(unread, std::bind_front(&Sink::add_lapse, &sink));
     counted_through_ = std::max(counted_through_, counted);
   }
   next_count_ = io::monotonic_now() + kCountingRestOverWork * (io::monotonic_now() - start);

@@ -51,19 +51,6 @@ bool has_one_more(Bytes before, Bytes after) {
 
 }  // namespace
 
-bool has_records(Bytes options) { return !records_in(options).empty(); }
-
-void clear_records(std::span<uint8_t> options) {
-  for (Bytes rest = options; !rest.empty();) {
-    const Bytes option = take_option(rest);
-    if (records_at(option) == 0) continue;
-    const std::span<uint8_t> own = options.subspan(option.data() - options.data(), option.size());
-    std::ranges::fill(own.subspan(records_at(option)), 0);
-    own[kPointerAt] = 0;
-    if (own[0] == kTimestamps) own[kFlagsAt] %= kOneOverflow;
-  }
-}
-
 bool records_differ(Bytes a, Bytes b) {
   if (a.empty() || b.empty()) return false;
   const std::vector<uint8_t> ours = records_in(a);

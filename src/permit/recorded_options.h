@@ -5,11 +5,6 @@
 // The IPv4 options in which each router records its address or its time (RFC 791).
 namespace cw::packet {
 
-bool has_records(Bytes options);
-
-// Sets all to zero that a router may change in such options.
-void clear_records(std::span<uint8_t> options);
-
 // Whether both lists have such options, and those differ.
 bool records_differ(Bytes a, Bytes b);
 

@@ -21,13 +21,13 @@ void write_marked(Writer& out, const std::vector<Marked>& frames, Nanos now) {
 }
 
 std::vector<Marked> read_marked(Reader& in, Nanos now) {
-  static_assert(static_cast<int>(Marked::Kind::kChangeable) == 7);  // So any three bits are a kind.
   const auto read_name = [&] { return Marked::Name{in.fixed(kDigestBytes), in.varint()}; };
   const size_t count = in.count();
   if (count > kMaxListed) in.fail();
   std::vector<Marked> frames;
   for (int64_t time = now / kMicrosecond; frames.size() < count && in.ok();) {
     const uint64_t head = in.varint();
+    if ((head & 7) > static_cast<uint8_t>(Marked::Kind::kExpiry)) in.fail();
     time = wrapping_sub(time, in.zigzag());
     frames.push_back({static_cast<Marked::Kind>(head & 7), static_cast<uint16_t>(head >> 4),
                       static_cast<Nanos>(static_cast<uint64_t>(time) * kMicrosecond), read_name()});

@@ -18,7 +18,6 @@ struct Marked {
     kTalk,           // ARP or its IPv6 kin, where those are logged.
     kAnswer,         // An error, reset or echo. `about` is the tag that it answers, or kAnyConnection.
     kExpiry,         // The same, if it says that a TTL has run out.
-    kChangeable,     // It has a field that Linux may change. `about` is its digest with that field zero.
   };
 
   // For kElsewhere, `about` has a bit for each stage that takes its address.

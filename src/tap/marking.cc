@@ -65,8 +65,8 @@ Marking::Marking(const pb::Chain& settings)
     : is_on_(stated_edition(settings.edition()) >= kMarkingEdition && has_plain_point(settings)),
       has_link_talk_(!settings.no_link_talk()) {
   for (int stage = 1; is_on_ && stage <= exit_stage(settings); ++stage)
-    has_routers_ |= is_routed_to(settings, stage);
-  may_refuse_ = has_routers_ || has_switched_link(settings);
+    may_refuse_ |= is_routed_to(settings, stage);
+  may_refuse_ |= has_switched_link(settings);
 }
 
 // A tunnel on any link says that a packet is too big. All else takes a router, or a switch with a job of its

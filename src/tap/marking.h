@@ -29,8 +29,7 @@ class Marking {
     const bool is_from_nobody = (load<uint32_t>(frame + 6) | load<uint16_t>(frame + 10)) == 0 &&
                                 (load<uint32_t>(frame) | load<uint16_t>(frame + 4)) != 0;
     return ((frame[0] | frame[6]) & 1) != 0 || is_from_nobody ||
-           (ip[9] == packet::kTcp && (load<uint16_t>(tcp + kUrgentAt) != 0 ||
-                                      (may_refuse_ && (tcp[packet::kTcpFlagsAt] & packet::kTcpRst) != 0)));
+           (may_refuse_ && ip[9] == packet::kTcp && (tcp[packet::kTcpFlagsAt] & packet::kTcpRst) != 0);
   }
 
   // `packet` was parsed from `frame`, and has that `health`.
@@ -40,15 +39,11 @@ class Marking {
   static uint64_t about(Marked::Kind kind, Bytes datagram, const packet::Parsed& packet, Namer& namer);
 
  private:
-  static constexpr size_t kUrgentAt = 18;
-
-  static bool has_idle_urgent_pointer(const packet::Parsed& packet);
   std::optional<Marked::Kind> kind_of_icmp(const packet::Parsed& packet) const;
 
   bool is_on_ = false;
   bool has_link_talk_ = false;
-  bool has_routers_ = false;  // Some link is routed.
-  bool may_refuse_ = false;   // Some link is that, or switched.
+  bool may_refuse_ = false;  // Some link is routed or switched.
 };
 
 }  // namespace cw::tap

@@ -122,7 +122,7 @@ bool CoarseVerifier::weigh_marks(size_t index, Deeds& deeds) {
   if (deeds.kind != Kind::kDrop) return deeds.kind == Kind::kInject && (mark == kHasLabel || mark == kCopied);
   const Loss loss = mark == kUnlisted || mark == kRefusable ? Loss::kUnexcused : Loss{mark};
   if (!Layout::is_function(index) && marked_.may_be_answered(loss))
-    deeds.packets -= marked_.answers().lose_any({deeds.time.lo, deeds.time.hi}, deeds.packets);
+    marked_.answers().lose_any({deeds.time.lo, deeds.time.hi}, deeds.packets);
   if (mark == kRefusable) return hops_[index].passed.has_value();
   const Excuse excuse = marked_.for_loss(static_cast<int>(index), {}, loss);
   if (excuse.kind == Excuse::kFree || excuse.kind == Excuse::kDoubted) deeds.packets = 0;

@@ -19,22 +19,26 @@ bool Answers::fits(const Answer& answer, Bounds entered) {
   return entered.lo <= answer.seen.hi && answer.seen.lo <= entered.hi + kLatest;
 }
 
+// Were it to take one, another's answer would be left over, and that may come when the trouble is long past.
+bool Answers::needs_no_loss(const Answer& answer) const {
+  return troubles_.has_any_number(reach_of(answer.seen));
+}
+
 void Answers::add(const Answer& answer) {
-  const auto has_loss = [&](uint64_t connection) { return take_loss(connection, answer.seen.lo); };
-  if ((!answer.is_change && std::ranges::any_of(answer.about, has_loss)) || waiting_.size() >= most_) return;
-  // Or it might take a later loss of its connection, and leave that one's answer over.
-  if (!answer.is_change && answer.seen.lo <= inherited_.last + kLatest &&
-      inherited_taken_ < inherited_.packets) {
+  if (needs_no_loss(answer)) return;
+  // For the same reason the last owner's losses go first.
+  if (answer.seen.lo <= inherited_.last + kLatest && inherited_taken_ < inherited_.packets) {
     ++inherited_taken_;
     return;
   }
-  wait(answer);
+  const auto has_loss = [&](uint64_t connection) { return take_loss(connection, answer.seen.lo); };
+  if (std::ranges::none_of(answer.about, has_loss) && waiting_.size() < most_) wait(answer);
 }
 
 void Answers::wait(const Answer& answer) {
   const auto added = waiting_.insert(waiting_.end(), {answer, {}});
   for (size_t key = 0; key < answer.about.size(); ++key)
-    added->indexed[key] = index_.emplace(Key{answer.is_change, answer.about[key], answer.seen.hi}, added);
+    added->indexed[key] = index_.emplace(Key{answer.about[key], answer.seen.hi}, added);
 }
 
 void Answers::erase(std::list<Waiting>::iterator answer) {
@@ -43,13 +47,15 @@ void Answers::erase(std::list<Waiting>::iterator answer) {
 }
 
 // The oldest that fits takes it.
-bool Answers::settle(uint64_t about, bool is_change, Bounds entered) {
-  const auto oldest = index_.lower_bound({is_change, about, entered.lo});
-  if (oldest == index_.end() || oldest->first > Key{is_change, about, kForever} ||
-      !fits(*oldest->second, entered))
-    return false;
-  erase(oldest->second);
-  return true;
+bool Answers::settle(uint64_t about, Bounds entered) {
+  for (;;) {
+    const auto oldest = index_.lower_bound({about, entered.lo});
+    if (oldest == index_.end() || oldest->first.first != about || !fits(*oldest->second, entered))
+      return false;
+    const bool is_taken = !needs_no_loss(*oldest->second);
+    erase(oldest->second);
+    if (is_taken) return true;
+  }
 }
 
 void Answers::note_loss(uint64_t connection, Nanos entered) {
@@ -64,28 +70,38 @@ bool Answers::take_loss(uint64_t connection, Nanos answered) {
   return true;
 }
 
-bool Answers::lose(const decide::Seen& entry, std::array<uint64_t, 2> blanked) {
-  const Bounds entered{entry.lo, entry.hi};
-  if (settle(blanked[0], true, entered) || settle(blanked[1], true, entered)) return true;
-  if (settle(entry.connection, false, entered) || settle(Marked::kAnyConnection, false, entered))
-    return false;
-  note_loss(entry.connection, entry.hi);
-  note_loss(Marked::kAnyConnection, entry.hi);
-  return false;
+void Answers::lose(int hop, const decide::Seen& entry, uint64_t digest, bool is_hidden) {
+  std::optional<Bounds> entered;
+  if (blind_.is_near(entry)) {
+    entered = blind_.lose(hop, entry, digest);
+    stop_following_if_full();
+  } else if (hop % 2 == 0 && !is_hidden) {
+    entered = {entry.lo, entry.hi};
+  }
+  if (!entered || settle(entry.connection, *entered) || settle(Marked::kAnyConnection, *entered)) return;
+  note_loss(entry.connection, entered->hi);
+  note_loss(Marked::kAnyConnection, entered->hi);
 }
 
-int64_t Answers::lose_any(Bounds entered, int64_t packets) {
-  int64_t changed = 0;
-  for (const bool is_change : {true, false}) {
-    for (auto each = waiting_.begin(); each != waiting_.end() && packets > 0;) {
-      const auto answer = each++;
-      if (answer->is_change != is_change || !fits(*answer, entered)) continue;
-      erase(answer);
-      --packets;
-      changed += is_change ? 1 : 0;
-    }
+void Answers::turn_up(int link, const decide::Seen& exit, uint64_t digest) {
+  if (!blind_.is_near(exit)) return;
+  blind_.turn_up(link, digest);
+  stop_following_if_full();
+}
+
+void Answers::stop_following_if_full() {
+  if (!blind_.is_full()) return;
+  for (const auto& [from, to] : blind_.gaps()) troubles_.add({from, to}, Troubles::kAny);
+  blind_ = {};
+}
+
+void Answers::lose_any(Bounds entered, int64_t packets) {
+  for (auto each = waiting_.begin(); each != waiting_.end() && packets > 0;) {
+    const auto answer = each++;
+    if (!fits(*answer, entered)) continue;
+    erase(answer);
+    --packets;
   }
-  return changed;
 }
 
 std::vector<Answers::Answer> Answers::take_unanswered(Nanos now) {
@@ -97,6 +113,7 @@ std::vector<Answers::Answer> Answers::take_unanswered(Nanos now) {
   if (now < swept_at_ + kSecond) return unanswered;
   swept_at_ = now;
   troubles_.forget_before(std::min(waiting_since(), now - kWait) - kLatest);
+  blind_.forget_before(now - kWait - kLatest);
   erase_if(losses_, [&](const auto& each) { return each.second.last + kLatest + kSecond < now; });
   if (losses_.empty()) losses_ = {};
   return unanswered;
@@ -104,7 +121,14 @@ std::vector<Answers::Answer> Answers::take_unanswered(Nanos now) {
 
 Answers::Saved Answers::save(Nanos now) const {
   Saved saved;
+  // The next owner does not know which packets have turned up, and may lack the names of those that are
+  // missing.
   Troubles troubles = troubles_;
+  Losses hidden;
+  for (const auto& [from, to] : blind_.gaps()) {
+    troubles.add({from, to}, Troubles::kAny);
+    hidden = {std::min(to, now), INT32_MAX};
+  }
   for (const Answer& answer : waiting_ | std::views::take(Saved::kMost)) {
     if (troubles.take(reach_of(answer.seen))) continue;
     decide::Seen& seen = saved.waiting.emplace_back(answer).seen;
@@ -112,7 +136,7 @@ Answers::Saved Answers::save(Nanos now) const {
     seen.hi -= now;
   }
   const auto all = losses_.find(Marked::kAnyConnection);
-  for (const Losses& each : {all != losses_.end() ? all->second : Losses(), inherited_}) {
+  for (const Losses& each : {all != losses_.end() ? all->second : Losses(), inherited_, hidden}) {
     if (each.last + kLatest < now) continue;
     saved.last_loss = std::max(saved.losses > 0 ? saved.last_loss : kLongAgo, each.last - now);
     saved.losses = std::min<uint64_t>(uint64_t{saved.losses} + each.packets, INT32_MAX);
@@ -135,7 +159,7 @@ void Answers::Saved::write(Writer& out) const {
   out.zigzag(last_loss);
   out.varint(waiting.size());
   for (const Answer& answer : waiting) {
-    out.fixed(answer.hop << 1 | (answer.is_change ? 1 : 0), 1);
+    out.fixed(answer.hop, 1);
     out.fixed(answer.seen.source.instance, 1);
     out.fixed(answer.seen.connection, sizeof(Tag));
     out.zigzag(answer.seen.lo);
@@ -149,10 +173,10 @@ Answers::Saved Answers::Saved::read(Reader& in) {
   Saved saved{.losses = static_cast<uint32_t>(in.varint()), .last_loss = in.zigzag()};
   if (saved.last_loss < -kFarthest || saved.last_loss > kFarthest) in.fail();
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
-    const auto head = static_cast<int>(in.fixed(1));
-    const decide::Source source{static_cast<uint8_t>(head / 2 + 1), static_cast<uint8_t>(in.fixed(1))};
+    const auto hop = static_cast<int>(in.fixed(1));
+    const decide::Source source{static_cast<uint8_t>(hop + 1), static_cast<uint8_t>(in.fixed(1))};
     const decide::Seen seen{source, static_cast<Tag>(in.fixed(sizeof(Tag))), in.zigzag(), in.zigzag()};
-    saved.waiting.push_back({head / 2, seen, head % 2 == 1, {in.varint(), in.varint()}});
+    saved.waiting.push_back({hop, seen, {in.varint(), in.varint()}});
     if (left > kMost || seen.lo < -kFarthest || seen.lo > seen.hi || seen.hi > kFarthest) in.fail();
   }
   return saved;

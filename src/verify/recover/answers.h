@@ -7,12 +7,13 @@
 #include "base/wire.h"
 #include "decide/limits.h"
 #include "decide/output.h"
+#include "verify/recover/blind_passes.h"
 #include "verify/recover/troubles.h"
 
 namespace cw::recover {
 
-// Frames that a link has made in the place of a packet: an answer to it, or the same packet with a field
-// changed. Each is excused by one packet that a link has really lost, and waits until that could be proven.
+// Frames with which a link has answered a packet. Each is excused by one packet that a link has really lost,
+// and waits until that could be proven.
 class Answers {
  public:
   // A router gives up on a neighbour after 3 s, and answers then.
@@ -24,8 +25,7 @@ class Answers {
   struct Answer {
     int hop = 0;
     decide::Seen seen;
-    bool is_change = false;
-    // The lost packet's connection, or for a change its digest without that field, by each key.
+    // The lost packet's connection, by each key.
     std::array<uint64_t, 2> about{};
 
     bool operator==(const Answer&) const = default;
@@ -51,15 +51,17 @@ class Answers {
 
   void add(const Answer& answer);
 
-  // A link has lost a packet of that connection, whose digest without any such field is `blanked`, by each
-  // key. Returns whether it came out changed.
-  bool lose(const decide::Seen& entry, std::array<uint64_t, 2> blanked);
-  // The same for packets whose names are not known, once all answers to them have been added. Returns how
-  // many.
-  int64_t lose_any(Bounds entered, int64_t packets);
+  // That entry is missing on a hop, or with `is_hidden` was given up since it may have left unlogged.
+  void lose(int hop, const decide::Seen& entry, uint64_t digest, bool is_hidden);
+  // That packet is extra on a link.
+  void turn_up(int link, const decide::Seen& exit, uint64_t digest);
+  // A link has lost packets whose names are not known, and all answers to them have been added.
+  void lose_any(Bounds entered, int64_t packets);
 
   // A tap may have missed so many packets, which a link may then have lost.
   void add_trouble(Bounds time, uint64_t packets) { troubles_.add(time, packets); }
+  // A tap may have missed any number, each of which an earlier tap has logged.
+  void add_blind(Bounds time) { blind_.add_gap(time); }
 
   // Those that have waited in vain.
   std::vector<Answer> take_unanswered(Nanos now);
@@ -68,14 +70,16 @@ class Answers {
   void resume(const Saved& saved, Nanos now);
 
   Nanos waiting_since() const { return waiting_.empty() ? kForever : waiting_.front().seen.lo; }
-  size_t bytes() const { return waiting_.size() * kBytesAnAnswer + losses_.size() * kBytesALoss; }
+  size_t bytes() const {
+    return waiting_.size() * kBytesAnAnswer + losses_.size() * kBytesALoss + blind_.bytes();
+  }
 
  private:
   static constexpr size_t kBytesAnAnswer = 200;
   static constexpr size_t kBytesALoss = 48;
 
   struct Waiting;
-  using Key = std::tuple<bool, uint64_t, Nanos>;  // Whether it is a change, what it is about, and its `hi`.
+  using Key = std::pair<uint64_t, Nanos>;  // What it is about, and its `hi`.
   using Index = std::multimap<Key, std::list<Waiting>::iterator>;
   struct Waiting : Answer {
     std::array<Index::iterator, 2> indexed;
@@ -88,9 +92,11 @@ class Answers {
   };
 
   static bool fits(const Answer& answer, Bounds entered);
+  bool needs_no_loss(const Answer& answer) const;
   void wait(const Answer& answer);
-  bool settle(uint64_t about, bool is_change, Bounds entered);
+  bool settle(uint64_t about, Bounds entered);
   void erase(std::list<Waiting>::iterator answer);
+  void stop_following_if_full();
   void note_loss(uint64_t connection, Nanos entered);
   bool take_loss(uint64_t connection, Nanos answered);
 
@@ -102,6 +108,7 @@ class Answers {
   uint32_t inherited_taken_ = 0;
   Nanos swept_at_ = kLongAgo;
   Troubles troubles_;
+  BlindPasses blind_;
 };
 
 }  // namespace cw::recover

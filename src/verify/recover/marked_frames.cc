@@ -31,7 +31,6 @@ MarkedFrames::Loss MarkedFrames::loss_of(tap::Marked::Kind kind) {
       return Loss::kTalk;
     case kAnswer:
     case kExpiry:
-    case kChangeable:
       break;
   }
   return Loss::kUnexcused;
@@ -222,9 +221,11 @@ Excuse MarkedFrames::await(const Answers::Answer& answer) {
 }
 
 Excuse MarkedFrames::for_extra(int hop, const decide::Seen& exit, uint64_t digest, Nanos now) {
-  if (empty() || hop % 2 == 1) return {};
+  if (hop % 2 == 1 || (!is_wanted_ && empty())) return {};
   catch_up(now);
   const auto found = packets_.find(digest);
+  // A marked frame may be a flood's copy of one that is lost.
+  if (found == packets_.end()) answers_.turn_up(hop, exit, digest);
   if (found == packets_.end()) return for_unknown(exit);
   Packet& packet = *found->second;
   const auto own = std::ranges::find(packet.passes, exit.source, &Passes::source);
@@ -242,7 +243,6 @@ Excuse MarkedFrames::for_extra(int hop, const decide::Seen& exit, uint64_t diges
       return {Excuse::kFree};
     case kAnswer:
     case kExpiry:
-    case kChangeable:
       break;
   }
   // What a tap above has logged is not the link's own, but replayed or led round.
@@ -251,7 +251,7 @@ Excuse MarkedFrames::for_extra(int hop, const decide::Seen& exit, uint64_t diges
   // A traceroute from the far side. Of all answers, only this changes nothing at its receiver.
   if (own->kind == kExpiry && is_one_way_ && links_[hop / 2].is_routed)
     return excuse_of(Excuse::kDoubted, exit.source, Reason::kUncheckedChange);
-  return await({hop, exit, false, own->about});
+  return await({hop, exit, own->about});
 }
 
 Excuse MarkedFrames::for_loss(int hop, decide::Source entry, Loss loss) const {
@@ -287,6 +287,15 @@ bool MarkedFrames::would_excuse(int hop, decide::Source entry, uint64_t digest) 
   return own != nullptr && for_loss(hop, entry, loss_of(own->kind)).kind != Excuse::kNone;
 }
 
+void MarkedFrames::note_hidden(int hop, const decide::Seen& entry, uint64_t digest) {
+  if (is_wanted_) answers_.lose(hop, entry, digest, true);
+}
+
+// It goes by no digest, since a twin that turns up may be another of them.
+void MarkedFrames::note_copy(int hop, const decide::Seen& entry) {
+  if (is_wanted_) answers_.lose(hop, entry, 0, false);
+}
+
 void MarkedFrames::lose_unnamed(int hop, const decide::Seen& entries, uint32_t packets) {
   if (is_wanted_ && hop % 2 == 0) add_hidden({entries.lo, entries.hi}, packets);
 }
@@ -296,7 +305,7 @@ Excuse MarkedFrames::for_missing(int hop, const decide::Seen& entry, uint64_t di
   catch_up(now);
   const Passes* own = passes_at(entry.source, digest);
   const Loss loss = own != nullptr ? loss_of(own->kind) : Loss::kUnexcused;
-  if (hop % 2 == 0 && may_be_answered(loss)) answers_.lose(entry, {digest, digest});
+  if (may_be_answered(loss)) answers_.lose(hop, entry, digest, false);
   const Excuse excuse = for_loss(hop, entry.source, loss);
   link_talk_ += excuse.kind == Excuse::kFree ? 1 : 0;
   return excuse;
@@ -321,9 +330,9 @@ std::vector<decide::Finding> MarkedFrames::advance(Nanos now) {
   unlogged_.forget_before(now - kMemory);
   to_exit_.forget_before(now - 2 * kMemory);
 
-  std::map<std::pair<decide::Source, bool>, size_t> counted;
+  std::map<decide::Source, size_t> counted;
   for (const Answers::Answer& answer : answers_.take_unanswered(now)) {
-    const auto& [hop, seen, is_change, about] = answer;
+    const auto& [hop, seen, about] = answer;
     decide::Finding finding{.kind = Kind::kInject,
                             .hop = hop,
                             .last_hop = hop,
@@ -332,12 +341,12 @@ std::vector<decide::Finding> MarkedFrames::advance(Nanos now) {
                             .from = seen.lo,
                             .to = now};
     // It may answer a packet that the chain does not watch.
-    if (leaves_some_out_ && !is_change) finding.label = Cause{seen.source, Reason::kMisaddressed}.packed();
+    if (leaves_some_out_) finding.label = Cause{seen.source, Reason::kMisaddressed}.packed();
     if (findings.size() < kMostNamed) {
       findings.push_back(std::move(finding));
       continue;
     }
-    const auto [place, is_new] = counted.try_emplace({seen.source, is_change}, findings.size());
+    const auto [place, is_new] = counted.try_emplace(seen.source, findings.size());
     decide::Finding& all = is_new ? findings.emplace_back(std::move(finding)) : findings[place->second];
     all.named = false;
     all.seen.hi = std::max(all.seen.hi, seen.hi);

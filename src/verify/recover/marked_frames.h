@@ -40,14 +40,17 @@ class MarkedFrames {
   // So many packets may have left a stage unlogged then, or may be missing with no proof.
   void add_unlogged(Bounds time, uint64_t packets) { unlogged_.add(time, packets); }
   void add_hidden(Bounds time, uint64_t packets) { answers_.add_trouble(time, packets); }
+  void add_blind(Bounds time) { answers_.add_blind(time); }
   void add_stall(Bounds time) {
     add_unlogged(time, Troubles::kAny);
     add_hidden(time, Troubles::kAny);
   }
 
-  // These four are as in decide::Excuses.
+  // These six are as in decide::Excuses.
   decide::Excuse for_extra(int hop, const decide::Seen& exit, uint64_t digest, Nanos now);
   decide::Excuse for_missing(int hop, const decide::Seen& entry, uint64_t digest, Nanos now);
+  void note_hidden(int hop, const decide::Seen& entry, uint64_t digest);
+  void note_copy(int hop, const decide::Seen& entry);
   bool would_excuse(int hop, decide::Source entry, uint64_t digest) const;
   void lose_unnamed(int hop, const decide::Seen& entries, uint32_t packets);
   // Whether the packet bears a mark there that has a rule of its own for copies.

@@ -46,6 +46,12 @@ bool Recovery::would_excuse(int hop, decide::Source entry, const decide::Names& 
          port_doubts_.may_excuse_missing(hop, names.envelope);
 }
 
+void Recovery::note_hidden(int hop, const decide::Seen& entry, uint64_t digest) {
+  marked_.note_hidden(hop, entry, digest);
+}
+
+void Recovery::note_copy(int hop, const decide::Seen& entry) { marked_.note_copy(hop, entry); }
+
 void Recovery::lose_unnamed(int hop, const decide::Seen& entries, uint32_t packets) {
   marked_.lose_unnamed(hop, entries, packets);
 }
@@ -75,9 +81,13 @@ void Recovery::give_troubles() {
     const Bounds time{gap.from, gap.to};
     if (gap.kind == Gap::kUnlogged && gap.source.point % 2 == 0) marked_.add_unlogged(time, gap.count);
     // What a function may have lost is no link's loss.
-    if (gap.kind == Gap::kUnlogged || gap.kind == Gap::kUnsent ||
-        (gap.kind == Gap::kRefused && gap.source.point % 2 == 1))
-      marked_.add_hidden(time, gap.count);
+    if (gap.kind != Gap::kUnlogged && gap.kind != Gap::kUnsent &&
+        (gap.kind != Gap::kRefused || gap.source.point % 2 == 0))
+      return;
+    const bool is_blind =
+        gap.count == Gap::kUnbounded && !gap.is_start && Cause::unpack(gap.cause).reason == Reason::kTapBlind;
+    is_blind&& gap.source.point > 0 && !may_make_[gap.source.point - 1] ? marked_.add_blind(time)
+                                                                        : marked_.add_hidden(time, gap.count);
   });
 }
 

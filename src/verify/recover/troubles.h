@@ -40,6 +40,12 @@ class Troubles {
     return true;
   }
 
+  bool has_any_number(Bounds time) const {
+    return std::ranges::any_of(list_, [&](const Trouble& each) {
+      return each.packets == kAny && each.time.lo <= time.hi && time.lo <= each.time.hi;
+    });
+  }
+
   void forget_before(Nanos time) {
     std::erase_if(list_, [&](const Trouble& each) { return each.time.hi < time; });
   }

@@ -4,8 +4,6 @@ The last link, whose taps both stay up, forges ten "fragmentation needed" a seco
 6 s the first function's witness is killed, and started 0.5 s later. Each must be told. The control has no fault.
 """
 
-# Open: N8077
-
 import os
 import struct
 import time

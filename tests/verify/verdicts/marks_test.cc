@@ -474,6 +474,70 @@ TEST(MarkedAnswers, V107_AWitnessesRestartMakesNoErrorAnInjection) {
   }
 }
 
+// Each tap is down for half a second, beside a steady stream of one connection.
+struct Restart {
+  size_t place = 0;
+  Nanos gap = 0;  // Between packets.
+  bool has_copies = false;
+  bool moves = false;  // The chain, 2 s later.
+
+  // Every 50th packet is odd.
+  PlayedChain::Counts play(const std::function<bool(Routers&, size_t hop, const Datagram&)>& odd) const {
+    Routers chain([](pb::Chain& settings) {
+      for (const char* point : {"a:rx", "b:rx"}) settings.mutable_tagger()->add_points(point);
+      settings.set_exit_routed(true);
+    });
+    uint32_t nth = 0;
+    chain.odd = [&](size_t hop, const Datagram& datagram) { return odd(chain, hop, datagram); };
+    chain.world.after(4 * kSecond, [&] { chain.tap(place).kill(); });
+    chain.world.after(4500 * kMillisecond, [&] { chain.tap(place).start(); });
+    if (moves) chain.world.after(6500 * kMillisecond, [&] { chain.verifier->restart(); });
+    chain.send(
+        [&](uint32_t) { return to_router(PlayedChain::packet(has_copies ? ++nth % 7 : ++nth, kOddPort)); },
+        gap, 10 * kSecond);
+    return chain.findings();
+  }
+};
+
+TEST(MarkedAnswers, N8077_AWitnessesRestartHidesNoForgedError) {
+  for (const size_t place : {1, 2}) {
+    for (const Nanos gap : {20 * kMillisecond, kMillisecond / 2}) {
+      uint64_t forged = 0;
+      const auto forge = [&](Routers& chain, size_t hop, const Datagram& datagram) {
+        // The link does not know which packets pass the witness unlogged, so it may name any.
+        if (hop != kLastLink || PlayedChain::serial(datagram) % 10 != 0) return false;
+        chain.deliver(hop, error_about(datagram, 3));
+        return ++forged, false;
+      };
+      const auto told = Restart{place, gap}.play(forge);
+      EXPECT_THAT(told, ElementsAre(Pair("inject dpi>exit", forged))) << place << " " << gap;
+    }
+  }
+}
+
+// The link loses every tenth packet, and the error comes out of the last link.
+TEST(MarkedAnswers, N8077_NorDoesItAccuseAnHonestOne) {
+  for (size_t place = 0; place <= PlayedChain::kExit; ++place) {
+    for (const size_t lossy : {0, 2, 4, 6}) {
+      for (const Restart restart : {Restart{place, 20 * kMillisecond},
+                                    {place, kMillisecond},
+                                    {place, 5 * kMillisecond, true},
+                                    {place, kMillisecond, false, true}}) {
+        uint32_t nth = 0;
+        const auto answer = [&](Routers& chain, size_t hop, const Datagram& datagram) {
+          if (hop != lossy || ++nth % 10 != 0) return false;
+          const Datagram quoted = PlayedChain::packet(nth, kOddPort);
+          chain.deliver(kLastLink, error_about(restart.has_copies ? quoted : datagram, 3, 3, 1),
+                        (place + lossy / 2) % 2 * 2900 * kMillisecond);
+          return true;
+        };
+        EXPECT_THAT(restart.play(answer), testing::Each(testing::Key(testing::HasSubstr("drop"))))
+            << place << " " << lossy << " " << restart.gap << " " << restart.has_copies << restart.moves;
+      }
+    }
+  }
+}
+
 // A tagger that is blind marks nothing.
 TEST(MarkedGroups, V107_ARestartOfTheSendersTapMakesNoCopyAnInjection) {
   Routers chain([](pb::Chain& settings) { settings.mutable_tagger()->add_points("a:rx"); });
