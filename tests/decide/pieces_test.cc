@@ -98,9 +98,9 @@ class Cutting {
   std::vector<Carrier> wire_;
 };
 
-TEST(Pieces, AreAllNeededToVouchAndEachDeedIsToldOnce) {
+void play(const auto& all) {
   Tally tally;
-  for (const uint64_t seed : seeds(3000)) {
+  for (const uint64_t seed : all) {
     tally.start(seed);
     Random r(mix(seed, 5));
     const Cutting truth(r);
@@ -119,6 +119,11 @@ TEST(Pieces, AreAllNeededToVouchAndEachDeedIsToldOnce) {
     }
   }
 }
+
+TEST(Pieces, AreAllNeededToVouchAndEachDeedIsToldOnce) { play(seeds(3000)); }
+
+// In each, a drop's half is ready before the pair that holds the proof of its deed.
+TEST(Pieces, N8152_ADropWaitsForItsProof) { play(std::array{29035, 45349, 72416, 83226, 101320, 154505}); }
 
 }  // namespace
 }  // namespace cw::decide::test
