@@ -27,6 +27,7 @@ void LapseHistory::Placed::merge(const Placed& later) {
   lapse.from = std::min(lapse.from + shift, later.lapse.from);
   lapse.to = std::max(lapse.to + shift, later.lapse.to);
   lapse.packets += later.lapse.packets;
+  lapse.port = tap::either(lapse.port, later.lapse.port);
   error = std::max(error, later.error);
   number = later.number;
 }

@@ -42,6 +42,20 @@ TEST_F(Lapses, OfAnotherChainMergeNoneOfAChainsOwn) {
   EXPECT_THAT(read(), ElementsAre(Pair(1, 2), Pair(13, 14)));
 }
 
+TEST(LapseHistory, N9300_KeepsEachPortThroughAMerge) {
+  LapseHistory history;
+  for (Nanos time = 0; time < 1000 * kSecond; time += kSecond) {
+    const MacAddress guest{2, 0, 0, 0, 0, static_cast<uint8_t>(time / kSecond % 2)};
+    history.add({tap::Lapse::Kind::kUnlogged, tap::Side::kIn, time, time + kSecond, 1, 1, {{guest}}}, 0, 0);
+  }
+  std::vector<size_t> guests;
+  LapseHistory::Position position;
+  history.read(1, position, [&](const tap::Lapse& lapse, Nanos /*offset*/, Nanos /*error*/) {
+    if (lapse.packets > 1) guests.push_back(lapse.port.addresses.size());
+  });
+  EXPECT_THAT(guests, ElementsAre(2));
+}
+
 TEST(LapseHistory, N1402_KeepsTheErrorOfEachOffsetThroughAMerge) {
   LapseHistory history;
   for (Nanos time = 0; time < 1000 * kSecond; time += kSecond)
