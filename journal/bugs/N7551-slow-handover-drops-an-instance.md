@@ -23,4 +23,4 @@ While the points change hands, either process answers a pull with "being reloade
 **Test.** `tests/bugs/core/slow_reload_drops_an_instance.py`: 80 of 280 drops were told before the fix when the successor started 3 s late, and 99 with `--slow-lock`. Now all are. It has no mark, since it has not had 20 runs under load.
 `WatchedPumpTest.N7551_*` has the tap's part. `Instances.N7551_*` has the verifier's part in simulated time, and `HandoverTest.N7551_*` the blind point.
 
-**It caused** [N8091](N8091-hung-predecessor-stalls-chain.md), which is open: an old process that hangs now stalls such a chain for two minutes.
+**It caused** [N8091](N8091-hung-predecessor-stalls-chain.md): an old process that hung stalled such a chain for two minutes. The wait now ends after 15 s.

@@ -1,6 +1,6 @@
-# N8091: A tap that hangs in its reload stops all verdicts of every chain that has an instance there, for two minutes
+# N8091: A tap that hangs in its reload stopped all verdicts of every chain that has an instance there, for two minutes
 
-Status: open
+Status: fixed
 Class: LATE
 
 **Found by.** An outside tester (a model), whose report and runs these are.
@@ -15,16 +15,12 @@ An orchestrated upgrade has this for every chain with a guest on that one server
 
 **Cause.** `succeed` (tapd/handover.cc) gives each of its two waits a fresh 60 s, and answers "being reloaded" throughout. The verifier takes that as life with no bound. The predecessor itself gives up 60 s after its signal, so the second minute can never succeed.
 
-**Smallest fix (not built).** One deadline halves it, and no second wait is needed if the first got no word:
+**Fix.** Nobody waits for a handover that stands still for 15 s. The new process then goes on by itself, and asks no second time. A verifier believes "being reloaded" for as long, which also covers a new process that hangs.
 
-    -  pump.take_over(ask_for_attachments(predecessor, io::monotonic_now() + patience), [&] {
-    +  const Nanos deadline = io::monotonic_now() + patience;
-    +  pump.take_over(ask_for_attachments(predecessor, deadline), [&] {
-    -        predecessor.send("") ? receive_by(predecessor, io::monotonic_now() + patience) : std::nullopt;
-    +        predecessor.send("") ? receive_by(predecessor, std::max(deadline, io::monotonic_now() + kSecond)) : std::nullopt;
+**Wrong guess.** The bound alone left the chain 20 s behind and more. By then it had a long backlog, and spared the silent instance for 30 s, as one that may return. One that has hung is no longer spared.
 
-To pass the script, also bound it in `TapLink::receive`: let "being reloaded" count as life for only 15 s after the last real answer, `if (trip.answered_at < last_heard_ + 15 * kSecond) reloading_at_ = trip.answered_at;`.
+**Cost.** A reload whose points take over 15 s to change hands is a gap on a chain with other instances.
 
-Script: hung_predecessor_stalls_chain.py (layout tests/bugs/core).
+**Test.** `Instances.N8091_*`, which fails without the fix. `tests/bugs/core/hung_predecessor_stalls_chain.py` passes. It has no mark, since it has not had 20 runs under load.
 
 **Also.** With a new path during the stall, 934 of 950 drops were told (0.7.0: 343 of 350), 1 run each. Both look like the path change's own gap; the difference was not traced.

@@ -2,6 +2,7 @@
 
 #include "base/rehearsal.h"
 #include "base/wire.h"
+#include "tap/reloading.h"
 
 namespace cw::node {
 namespace {
@@ -37,11 +38,14 @@ void await_macs(TapPump& pump) {
   }
 }
 
-std::vector<Attachment> ask_for_attachments(const io::LocalSocket& predecessor, Nanos deadline) {
+std::optional<io::LocalSocket::Message> ask(const io::LocalSocket& predecessor, Nanos patience) {
+  return predecessor.send("") ? receive_by(predecessor, io::monotonic_now() + patience) : std::nullopt;
+}
+
+std::vector<Attachment> read_attachments(const io::LocalSocket& predecessor,
+                                         std::optional<io::LocalSocket::Message> message) {
   std::vector<Attachment> attachments;
-  predecessor.send("");
-  for (auto message = receive_by(predecessor, deadline); message && !message->bytes.empty();
-       message = predecessor.receive()) {
+  for (; message && !message->bytes.empty(); message = predecessor.receive()) {
     Reader in(message->bytes);
     attachments.push_back({static_cast<uint32_t>(in.varint()), static_cast<uint32_t>(in.varint()),
                            std::move(message->descriptor)});
@@ -86,10 +90,11 @@ std::optional<io::LocalSocket> find_predecessor(const std::filesystem::path& fol
 
 // Inline chains lose their packets meanwhile.
 void succeed(const io::LocalSocket& predecessor, TapPump& pump) {
-  const Nanos patience = pump.needs_sockets() ? io::LocalSocket::kPatience : kLongestWait;
-  pump.take_over(ask_for_attachments(predecessor, io::monotonic_now() + patience), [&] {
-    std::optional<io::LocalSocket::Message> logs =
-        predecessor.send("") ? receive_by(predecessor, io::monotonic_now() + patience) : std::nullopt;
+  const Nanos patience = pump.needs_sockets() ? io::LocalSocket::kPatience : tap::kLongestHandover;
+  std::optional<io::LocalSocket::Message> first = ask(predecessor, patience);
+  const bool has_hung = !first;
+  pump.take_over(read_attachments(predecessor, std::move(first)), [&] {
+    std::optional<io::LocalSocket::Message> logs = has_hung ? std::nullopt : ask(predecessor, patience);
     if (!logs) return std::string();
     const Edition edition = rehearsal::edition_of(logs->bytes, program_editions());
     return rehearsal::from_edition(edition, std::move(logs->bytes));

@@ -292,6 +292,19 @@ TEST_F(Instances, N7551_AChainWaitsForOneThatIsBeingReloaded) {
   }
 }
 
+TEST_F(Instances, N8091_ButNotForOneWhoseReloadHasHung) {
+  open(1, 1, 2, 200);
+  rig->steer(kExit, {0});
+  run(1);
+  rig->tap(kExit, 1).program<SimTap>()->screen_pulls(
+      [](tap::Pull& /*pull*/) { return tap::being_reloaded(); });
+  for (int second = 0; second < 40; ++second) {
+    run(1);
+    ASSERT_LT(rig->lag(), 20 * kSecond) << second;
+  }
+  EXPECT_LT(rig->lag(), 5 * kSecond);
+}
+
 // The exit's machine stands still while no verifier runs, and misses a packet.
 TEST_F(Instances, N595_ASilentOneHidesNoStandstillFromANewOwner) {
   for (const Nanos standstill : {Nanos{0}, 500 * kMillisecond}) {
