@@ -30,4 +30,4 @@ Past its caps the core says less, as everywhere: it awaits 1,024 packets on a li
 
 **Test.** `AnInstanceThatJoins.N4664_*`. The one that checks for false accusations passes either way.
 
-**Reviewed.** A second model found these cases sound for single packets, and one more: an instance that is listed again ([N8092](N8092-rejoiner-hides-drops.md), open).
+**Reviewed.** A second model found these cases sound for single packets, and one more: an instance that is listed again ([N8092](N8092-rejoiner-hides-drops.md)).

@@ -46,6 +46,9 @@ void Recovery::add_sources(const Span& span) {
     Source& source = sources_.emplace_back(upper.id, position);
     source.saved = options_.saved.find(upper.id);
     source.stays = span.stays(upper.id);
+    // It is a joiner even if the log of an earlier stay cannot be read, though it may then have had any
+    // packet.
+    if (source.stays.back().joined) gaps_.set_listed(upper.id, kLongAgo);
     if (upper.id.point > 0 && upper.id.point <= 2 * legs.size())
       source.function = legs[step_of(upper.id.point) - 1].function;
     if (span.lacks_instances(upper.id.point)) unread_points_.insert(upper.id.point);

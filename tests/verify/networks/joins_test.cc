@@ -73,6 +73,28 @@ TEST(AnInstanceThatJoins, N4664_HidesNoDropOnTheLinkToItsStage) {
   }
 }
 
+TEST(AnInstanceThatJoins, N8092_NorIfItHasBeenListedBefore) {
+  for (const Nanos away : {500, 2000, 4500, 8000, 20'000}) {
+    for (const bool is_paused : {false, true}) {
+      SCOPED_TRACE(fmt::format("away {} paused {}", away, is_paused));
+      NetworkRig rig = both_ways(200);
+      rig.run_traffic(5 * kSecond);
+      rig.list(kFirewall, {0, 1});
+      rig.run_traffic(4500 * kMillisecond);
+      rig.list(kFirewall, {0});
+      rig.run_traffic(away * kMillisecond);
+      is_paused ? rig.tap(kFirewall, 1).pause() : rig.tap(kFirewall, 1).kill();
+      rig.list(kFirewall, {0, 1});
+      rig.run_traffic(decide::kLookAhead);  // Its earlier log cannot be read, which is a gap of its own.
+      drop_for(rig, 4 * kSecond);
+      is_paused ? rig.tap(kFirewall, 1).resume() : rig.tap(kFirewall, 1).start();
+      rig.run_traffic(6 * kSecond);
+      EXPECT_THAT(rig.finish().wrongs, IsEmpty());
+      EXPECT_EQ(findings_in(rig), 80);
+    }
+  }
+}
+
 // The firewall may translate, so only the number of packets that it lets out says how many it has got.
 TEST(AnInstanceThatJoins, N4664_ExcusesOneDropForEachPacketThatItMayHaveChanged) {
   NetworkRig rig = both_ways(200);
