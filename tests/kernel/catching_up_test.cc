@@ -26,12 +26,14 @@ class SpreadTest : public SlowCpuGatesTest {
   }
 
   // Each thread numbers its datagrams with a chain of its own, which a plain point does not look at.
-  void flood_while(const std::function<void()>& meanwhile) {
+  void flood_while(const std::function<void()>& meanwhile, uint32_t frames = kInAll) {
     std::vector<std::jthread> threads;
+    begun = 0;
     for (uint32_t each = 0; each < cpus.size(); ++each) {
       Numbers& numbers = offered[each + 1];
-      while (numbers.size() < kInAll / cpus.size()) numbers.push_back(sent++);
-      threads.emplace_back([this, each, &numbers] {
+      const size_t before = numbers.size();
+      while (numbers.size() < before + frames / cpus.size()) numbers.push_back(sent++);
+      threads.emplace_back([this, each, numbers = std::span(numbers).subspan(before)] {
         move_to(cpus[each]);
         for (const uint32_t number : numbers) {
           ::send(sender.get(), datagram(each + 1, number).data(), kDatagramSize, 0);
@@ -39,7 +41,7 @@ class SpreadTest : public SlowCpuGatesTest {
         }
       });
     }
-    while (begun < kInAll / 4) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    while (begun < frames / 4) std::this_thread::sleep_for(std::chrono::milliseconds(1));
     meanwhile();
   }
 
@@ -59,6 +61,25 @@ TEST_P(SpreadTest, Q8_ItsParkingQueueCatchesUp) {
   expect_all_in_their_senders_order();
   EXPECT_THAT(stats().overtakings, IsEmpty());
   EXPECT_GT(stats().held, 0);
+}
+
+TEST_P(SpreadTest, N8153_OneBurstOfWaitsOnlyRestsTheGate) {
+  start({{1, kShut}});
+  flood_while([] {}, 2000);
+  expect_all_in_their_senders_order();
+  EXPECT_EQ(stats().harms, 0);
+  const uint64_t held = stats().held;
+  wait_until([&] { return send(), stats().held > held; });
+}
+
+TEST_P(SpreadTest, N8153_AChainThatKeepsCpusWaitingIsDistrusted) {
+  start({{1, kShut}});
+  wait_until([&] {
+    flood_while([] {}, 8000);
+    return stats().harms > 0;
+  });
+  expect_all_in_their_senders_order();
+  EXPECT_THAT(stats().overtakings, IsEmpty());
 }
 
 TEST_P(SpreadTest, Q4_AStopLosesNone) {

@@ -6,17 +6,18 @@
 //
 // It sends on one CPU at a time, but its connections may come on many. So a queue that falls *behind*, until
 // it is empty or stands for a spell, takes only three frames for each four that it lets go, and other CPUs
-// wait with theirs as they would for a lock. A chain that makes them wait much is distrusted. A queue that
-// gains nothing even so is shut until it is empty.
+// wait with theirs as they would for a lock. A chain that makes them wait much begins no spell for a while,
+// and one that keeps doing so is distrusted. A queue that gains nothing even so is shut until it is empty.
 namespace cw::kernel {
 
 // A CPU waits so long with one frame at most, and only while frames keep leaving.
 inline constexpr __u64 kLongestTurn = 1'000'000;
 inline constexpr __u64 kLongestLull = 4'000'000;
 
-// All CPUs together wait for a chain a tenth of any stretch of time, and this much more, before it is
-// distrusted.
+// All CPUs together may wait for a chain a tenth of any stretch of time, and this much more. Past that it has
+// *overdrawn*, and its gate rests until it has earned as much again.
 inline constexpr __u64 kSpareWait = 4'000'000;
+inline constexpr __u64 kRestForWaits = kTimeOverSpin * kSpareWait;
 
 // So many frames may join a queue that is behind before any has to wait.
 inline constexpr __u32 kFramesOnCredit = 40;
@@ -81,6 +82,16 @@ static long await_turn([[maybe_unused]] __u32 index, Spin* spin) {
   return now < spin->until && must_wait_its_turn(*spin->queue, now) ? 0 : 1;
 }
 
+// One stall of the CPU that lets the frames go overdraws too. So it takes a run, each within kLeastDistrust
+// of the chain's last chance, to show that it comes too fast.
+CW_INLINE void note_overdraft(SlotGate& gate, __u32 slot, __u64 now) {
+  if (now > later(gate.overdrawn_at, gate.distrusted_until) + kLeastDistrust) gate.overdrafts = 0;
+  if (now > gate.overdrawn_at + kRestForWaits) ++gate.overdrafts;
+  gate.waited_until = gate.overdrawn_at = now;
+  gate.rests_until = later(gate.rests_until, now + kRestForWaits);
+  if (gate.overdrafts >= kRunOfFailures) note_harm(slot, Obstacle::kSpread, now);
+}
+
 // For a frame whose connection's last is in that queue. Returns whether it has waited.
 extern "C" __attribute__((noinline)) int wait_its_turn(__u32 number, __u32 slot) {
   Queue* queue = queue_at(number);
@@ -92,12 +103,8 @@ extern "C" __attribute__((noinline)) int wait_its_turn(__u32 number, __u32 slot)
   Spin spin{queue, began + kLongestTurn, 0};
   call(BPF_FUNC_loop, 1 << 20, await_turn, &spin, 0);
   const __u64 now = read_clock();
-  gate->waited_until =
-      later(gate->waited_until, now - kTimeOverSpin * kSpareWait) + kTimeOverSpin * (now - began);
-  if (gate->waited_until > now) {
-    gate->waited_until = now;
-    note_harm(slot, Obstacle::kSpread, now);
-  }
+  gate->waited_until = later(gate->waited_until, now - kRestForWaits) + kTimeOverSpin * (now - began);
+  if (gate->waited_until > now) note_overdraft(*gate, slot, now);
   return 1;
 }
 
