@@ -31,5 +31,6 @@ So a batch took 330 µs, nearly all of it in carrying the frames through the cha
 - **The CPU with the queue's timer never waited, and a lull of 0.4 ms ended a wait.** With a next hop of 20 µs a frame, a batch is quiet for longer. The queue filled in 40 cases of 50.
 - **A queue stopped being behind under 128 frames.** It then swung between 120 and 290 for good. It is now behind until it is empty, or stands for a spell.
 - **One run in eight was still reordered, with no counter raised.** CPUs overwrote each other's places. That is as old as parking, and hid behind the larger fault.
+- **One stall distrusted a chain,** since it used up the allowance of waits. The gate now [rests first](bugs/N8153-two-taggers-distrust-a-wandering-connection.md).
 
-With all four mended, 50 cases of 50 passed, and the first script had none overtaken of 14,400, at 0.02 ms.
+With the first four mended, 50 cases of 50 passed, and the first script had none overtaken of 14,400, at 0.02 ms.

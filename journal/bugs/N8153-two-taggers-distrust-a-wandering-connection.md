@@ -1,17 +1,18 @@
 # N8153: With two taggers on one path, connections that keep changing their CPU can stop a chain's holds for a second.
 
-Status: open
+Status: fixed
 Class: CAUTIOUS
 
 **Found by.** CI's test `Points/NoisyGatesTest.N6554_CpusDoNotStopForEachOtherInTwoTaggers/"a:tx"`, on the merged fixes. On four cores of a busy machine it failed 31 of 152 runs, and 0 of 36 on 0.7.0.
 
-**How it showed.** The second tagger distrusted its chain once. In all 8 failures in which we printed the reason, it was `kSpread`: CPUs had waited for their turn more than `kSpareWait` allows (`programs/catching_up.h`).
-No frame was counted as overtaken, and the numbered packets came whole and in order. So the cost is blocks that are `unverifiable` for want of holds, and some milliseconds of spinning.
+**How it showed.** A tagger distrusted its chain once, for `kSpread`: CPUs had waited for their turn more than `kSpareWait` allows (`programs/catching_up.h`). No frame was overtaken. It was also seen once with one tagger.
 
-**Cause.** Not traced. That wait and that reason are new with [the rule of holding](../rule-of-holding.md). The likeliest is that each tagger's CPUs wait for the other's, up to `kLongestTurn` each time, which is N6554's kind in small.
+**Cause.** A developer (a model) logged each wait. In the one failure of 18 runs, all but one of 23 waits came within 19 ms. Fifteen lasted about their whole millisecond, and **in ten of those no frame left the queue.**
+So the connection was not too fast. The CPU that had the last batch was slow to get it through its backlog, and one such stall of 4 ms is a chain's whole allowance. We had guessed that the two taggers waited for each other. The log shows no need for a second tagger.
 
-**The test is weaker until this is mended.** It demanded no distrust at all. It now demands that no frame was overtaken, so it would miss the second tagger's distrust for late releases, for a filter, or for a lost frame of the noise. A second model confirmed that by reading.
-Put `EXPECT_EQ(other->stats().gates.harms, 0)` back with the fix. This bug has no expected-fail test, since it shows in only a fifth of runs.
+**Fix.** A chain that overdraws its allowance begins no spell for 40 ms, which earns it back. It is distrusted only after eight overdrafts, each within a second of its last chance, as with the other checks that a stall can fail.
+We did not choose to leave out the waits in which nothing moved: they stop a CPU just as long, and a slow next hop would look the same.
 
-**Perhaps also with one tagger.** `N6553_SoDoesOneThatKeepsMovingItself/"a:tx"` once ended with one distrust and no overtaking, while two passes of the kernel tests shared its cores. The reason was not printed. It then passed 40 of 40 runs under load. N6554's first tagger ended so once too.
-So all of `NoisyGatesTest` now demands no overtaking in place of no distrust, which is weaker in the same way. No second model has read that change. Delete its `TearDown` with the fix.
+**Cost.** A connection that does come too fast on several CPUs now has eight trials of some milliseconds before its first distrust, and not one. Later distrusts still take one. Its waits stay under a tenth of one CPU meanwhile.
+
+**Test.** `SpreadTest.N8153_OneBurstOfWaitsOnlyRestsTheGate` failed 6 of 6 without the fix. `N8153_AChainThatKeepsCpusWaitingIsDistrusted` holds the other side. The four tests of `NoisyGatesTest` demand no distrust again.
