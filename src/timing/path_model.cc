@@ -38,6 +38,9 @@ constexpr float kRecentTime = 2e6;
 constexpr int64_t kFar = 8000;  // From the usual delay. The histogram reaches no further.
 constexpr std::array<float, 5> kBlur = {0.054F, 0.244F, 0.404F, 0.244F, 0.054F};
 
+constexpr double kMostCutShare = 0.85;
+constexpr double kMostCutRatio = 8;  // One packet may have met anything.
+
 constexpr float kDust = 1e-9F;  // Keeps empty bins clear of subnormal numbers.
 
 // A written weight is a byte: so many steps to an octave, from 2^-12 to 2^9.
@@ -239,6 +242,13 @@ void PathModel::learn(int64_t left, const Exit& exit) {
   connections_[exit.tag % connections_.size()] = {exit.tag, static_cast<uint32_t>(delay)};
   last_left_ = left;
   last_delay_ = delay;
+}
+
+double PathModel::cut_share() const { return cutting_odds_ > 1 ? kMostCutShare : 0; }
+
+void PathModel::learn_cut(double ratio) {
+  cutting_odds_ = std::clamp(cutting_odds_ * std::lerp(1.0, std::min(ratio, kMostCutRatio), kMostCutShare),
+                             1 / kSurestOfCuts, kSurestOfCuts);
 }
 
 void PathModel::remember(int64_t delay, int64_t pause) {

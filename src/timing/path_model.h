@@ -37,6 +37,12 @@ class PathModel {
   std::optional<uint32_t> noise_us() const { return usual_.noise_us(); }
   bool is_rough() const { return usual_.is_rough(); }
 
+  // The share of spells that the tagger ends early, since they have filled their room. That is most or none,
+  // and it takes a few to show which, so it is not written. `ratio` is how much likelier a cut makes the exit
+  // time of a spell's first packet.
+  double cut_share() const;
+  void learn_cut(double ratio);
+
   // A few hundred bytes in place of 7 KB: weights are rounded to 3%, and the smallest are left out, as are
   // the connections if there are many. Any bytes are read as a model whose densities are finite and above 0.
   void write(Writer& out) const;
@@ -52,6 +58,7 @@ class PathModel {
   static constexpr size_t kContexts = 3 * kPauses;
   static constexpr size_t kBins = 128;
   static constexpr int kBinShift = 7;
+  static constexpr double kSurestOfCuts = 64;
 
   using Terms = std::array<float, kStalled + 1>;
 
@@ -80,7 +87,8 @@ class PathModel {
   int64_t last_left_ = 0;
   int64_t last_delay_ = 0;
   UsualDelay usual_;
-  float drain_ = 0.5;  // The delay that a queue sheds in each microsecond.
+  float drain_ = 0.5;                        // The delay that a queue sheds in each microsecond.
+  double cutting_odds_ = 1 / kSurestOfCuts;  // That most spells are cut.
 };
 
 }  // namespace cw::timing

@@ -42,6 +42,9 @@ class Reader {
   };
 
   int64_t leaving_time(int64_t opens) const;
+  double cut_share() const;
+  double likelihood_if_cut(int64_t opens, const PathModel::Exit& exit) const;
+  double likelihood(int64_t opens, const PathModel::Exit& exit) const;
   double payoff(const PathModel::Exit& exit) const;
   void reveal();
 

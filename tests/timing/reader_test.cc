@@ -83,6 +83,24 @@ TEST(Reader, AStallCostsOnlyItsOwnBitsAndIsNoNoise) {
   EXPECT_NEAR(stalled.path().usual_delay().value_or(0), 7e8, 200);
 }
 
+// As on a busy server, whose spells fill their room in about half of their time.
+TEST(Reader, N7406_ReadsSpellsThatAreEndedEarly) {
+  constexpr Plan kPlan{.cell_shift = 7, .hold_cells = 22, .levels = 1, .marks = 106};
+  Dice dice(1);
+  const Mac mac = random_mac(dice);
+  std::vector<Passed> packets = send(mac, kPlan, 2500, 4000, dice, 300);
+  int64_t cut_at = 0;
+  int64_t opens = 0;
+  for (Passed& packet : packets) {
+    if (packet.came >= opens) cut_at = packet.came + 1000 + static_cast<int64_t>(dice() % 1000);
+    opens = packet.left;
+    *packet.exit -= packet.left - std::clamp(cut_at, packet.came, packet.left);
+  }
+  Reader reader(mac, INFINITY, {});
+  read(reader, kPlan, packets);
+  EXPECT_GT(reader.bits(), 0.58 * reader.sent_bits());  // 0.55 if it expects whole spells.
+}
+
 TEST(Reader, FindsThePathsDelayOnceItHasChangedForGood) {
   for (const int64_t change : {-20'000, -2000, 2000, 20'000}) {
     Dice dice(1);
