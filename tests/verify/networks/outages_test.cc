@@ -1,6 +1,5 @@
 // Settings change while the verifier is away. Each change excuses only its own packets and time.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "lab/rig/network_rig.h"
 
@@ -161,7 +160,7 @@ TEST(AnIdleChain, N8002_ThatGetsANewPathWasWatchedUntilThen) {
   }
 }
 
-TEST_F(InAnOutage, Open_N8002_NorIsAnIdleTaggerBesideABusyOneCalledUnwatched) {
+TEST_F(InAnOutage, N8002_NorIsAnIdleTaggerBesideABusyOneCalledUnwatched) {
   run(20);
   const size_t before = rig.verdicts().size();
   change_path();
@@ -169,7 +168,7 @@ TEST_F(InAnOutage, Open_N8002_NorIsAnIdleTaggerBesideABusyOneCalledUnwatched) {
   Nanos longest = 0;
   for (const Verdict& record : std::span(rig.verdicts()).subspan(before))
     longest = std::max(longest, record.last_time - record.first_time);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest, 6 * kSecond), "longest");
+  EXPECT_LT(longest, 6 * kSecond);
 }
 
 TEST_F(InAnOutage, V203_ARemovalKeepsItsDateThoughTaggersAndVerifierRestart) {
