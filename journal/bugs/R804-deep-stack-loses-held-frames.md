@@ -1,6 +1,6 @@
-# R804: Under six stacked devices, held frames are lost and the link is accused.
+# R804: Under six stacked devices, held frames were lost and the link was accused.
 
-Status: open
+Status: fixed
 Class: HARM
 
 **Found by.** A reviewer (a model), on the real programs. The figures of how it showed are that model's, not our own runs.
@@ -9,9 +9,7 @@ Class: HARM
 
 **Cause.** Linux allows eight nested sends, and a spell that is ended early runs its queue three deeper than the point.
 
-**Fix.** Nothing is held at a `tx` point with over four interfaces above it, and `status` says so.
-
-**What is left.** The rule counts only the interfaces above the point. With the stack beneath it, frames are still lost and the link is accused: [N8065](N8065-stack-beneath-the-point-loses-held-frames.md), which a second model found. This bug's script never moves the point.
+**Fix.** Nothing is held at a `tx` point in a stack of over five interfaces, and `status` says so. At first the rule counted only those above the point, which left [N8065](N8065-stack-beneath-the-point-loses-held-frames.md).
 
 **Cost.** Such a chain needs a neighbour to be clean.
 

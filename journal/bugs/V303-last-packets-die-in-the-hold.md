@@ -9,7 +9,7 @@ Class: HARM
 
 **Cause.** A held frame goes on by the interface at which it was held. It was in the log already, and no lapse covered it.
 
-**Fix.** The accusation is mended for a port that goes down, but not for one that leaves its bridge or stops forwarding ([N8066](N8066-unplugged-port-accuses-the-link.md)). As a frame leaves a spell's queue or a parking queue, the program compares its interface's state, bridge and index with those at the hold. If they differ, it counts the packets as a lapse of the kind `kSendFailed`, for each chain that the queue may have had.
+**Fix.** The accusation is mended for a port that goes down, and since then for one that leaves its bridge or stops forwarding ([N8066](N8066-unplugged-port-accuses-the-link.md)). As a frame leaves a spell's queue or a parking queue, the program compares its interface's state, bridge and index with those at the hold. If they differ, it counts the packets as a lapse of the kind `kSendFailed`, for each chain that the queue may have had.
 
 **Why the loss stays.** A frame at `rx` is a frame of its interface: a bridge forwards it by that port's state, VLANs and filters, and netfilter matches on it. When the port has gone, so have those.
 To send the frame on by another interface would take it past the host's rules, or into another tenant's network. Nor can a tagger let it go in time. Take two histories that agree until a frame is held; in one, the port then goes down.

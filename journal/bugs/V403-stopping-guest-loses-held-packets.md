@@ -9,8 +9,8 @@ Class: HARM
 
 **Cause.** It is [V303](V303-last-packets-die-in-the-hold.md).
 
-**Fix.** V303's. The loss is its limit. The accusation was thought gone, but the real programs still make it: that is open as [N8151](N8151-exiting-guest-still-accuses-the-link.md).
+**Fix.** V303's. The loss is its limit. The accusation is gone: see [N8151](N8151-exiting-guest-still-accuses-the-link.md).
 
-**Review of the proof,** by a second model. As V303's, it holds with tc hooks only: a tracing program that delays the tap's detach was neither tried nor ruled out. An unplug can still accuse the link ([N8066](N8066-unplugged-port-accuses-the-link.md)).
+**Review of the proof,** by a second model. As V303's, it holds with tc hooks only: a tracing program that delays the tap's detach was neither tried nor ruled out.
 
-**Test.** `HoldLossTest.V403_*`, which fails without the lapse. `tests/bugs/cloud/stopping_guest_loses_held_packets.py` first asked that nothing be lost, and now checks that only a last datagram is, with no finding, that one is lost, and that as many read `tap_overflow`. It passed its first run, and has failed six since (N8151). It has no mark.
+**Test.** `HoldLossTest.V403_*`, which fails without the lapse. `tests/bugs/cloud/stopping_guest_loses_held_packets.py` first asked that nothing be lost, and now checks that only a last datagram is, with no finding, that one is lost, and that as many read `tap_overflow`. It has no mark.

@@ -80,6 +80,13 @@ TEST_P(HoldLossTest, AHoldThatLosesNothingGivesNoLapse) {
               testing::Each(testing::Field(&tap::Lapse::kind, tap::Lapse::Kind::kStall)));
 }
 
+class BridgePortLossTest : public HoldLossTest {};
+INSTANTIATE_TEST_SUITE_P(Points, BridgePortLossTest, testing::Values("b:rx:4789"));
+
+TEST_P(BridgePortLossTest, N8066_TheLastFramesOfOneThatStopsForwardingAreALapse) {
+  lose_by("bridge link set dev b state 0");
+}
+
 class ForeignFilterTest : public GatesTest {
  protected:
   static void accept_all(const char* device, Point::Direction direction) {

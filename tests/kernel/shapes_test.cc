@@ -149,6 +149,16 @@ TEST_P(SentShapeTest, R804_NothingIsHeldUnderSixStackedInterfaces) {
   expect_unheld("stacked", [&] { send_frame("stair3", numbered_frame(1)); });
 }
 
+TEST_P(SentShapeTest, N8065_NorIfSomeOfThemAreBeneathThePoint) {
+  OwnNetwork::run(
+      "ip link delete dev a && ip link add name base up type veth peer name b && ip link set dev b up && "
+      "last=base && for n in 1 2 a; do ip link add name floor$n up type bridge && "
+      "ip link set dev $last master floor$n && ip link add link floor$n name $n up type macvlan && last=$n; "
+      "done");
+  start({{1, kShut}});
+  expect_unheld("stacked", [&] { send_frame("a", numbered_frame(1)); });
+}
+
 class TunnelShapeTest : public ShapeTest {};
 INSTANTIATE_TEST_SUITE_P(Points, TunnelShapeTest, testing::Values("b:rx:4789", "a:tx:4789"));
 

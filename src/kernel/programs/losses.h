@@ -48,10 +48,13 @@ CW_INLINE void write_off_all(Queue& queue, __u32 number) {
   write_off(number, __atomic_exchange_n(&queue.packets, 0, __ATOMIC_SEQ_CST));
 }
 
-// It changes as the interface goes down, loses its carrier, leaves its bridge, or is deleted.
+// It changes as the interface goes down, loses its carrier, stops forwarding, leaves its bridge, or is
+// deleted.
 CW_INLINE __u64 condition_of(const KernelFields& at, __u64 device) {
+  const __u64 port = field(device, at.device_port);
+  const __u64 in_bridge = field(port, at.port_device) == device ? field<__u8>(port, at.port_state) : 0;
   return mix(mix(field(device, at.device_state) & (kStarted | kNoCarrier), field(device, at.device_master)),
-             field<__u32>(device, at.device_index));
+             in_bridge << 32 | field<__u32>(device, at.device_index));
 }
 
 extern "C" __attribute__((noinline)) int note_port(const Passage* passage) {
