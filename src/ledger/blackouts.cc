@@ -9,8 +9,13 @@
 // up to a block's length later than blocked ones of the same moment. A blackout is therefore held between
 // the times of the blocks that passed, and is told only once the list has got so far that no such block can
 // still spoil it. A block of which some packets passed counts as up to three: its dark ends, and the rest.
+//
+// A function that is silent on a packet lets nothing out for a while after it. So while it is silent on one
+// packet after another, whatever passes has gone by another way, and does not end its blackout.
+//
 // If no verdict follows, a tick that finds the chain current shows how far the list has got.
 
+#include "base/unsure_service.h"
 #include "ledger/coverage.h"
 #include "ledger/incident_writer.h"
 
@@ -18,6 +23,11 @@ namespace cw::ledger {
 namespace {
 
 constexpr Nanos kLongestBlock = 1500 * kMillisecond;  // From its first packet until it closes.
+// A function has let nothing out for so long after a packet on which it was silent, whatever the clocks'
+// error.
+constexpr Nanos kSilenceProven = kSecond;
+constexpr Nanos kOnsetError =
+    200 * kMillisecond;  // What passed so soon may have gone in before it fell silent.
 
 // What a verdict shows of whether the functions let its packets through.
 enum class Passage : uint8_t { kUnrelated, kBlocked, kPossible, kProven };
@@ -39,12 +49,21 @@ Passage passage_of(const Verdict& verdict) {
 }
 
 // How well a blocked verdict shows which function has gone dark. Another may be blocking one flow, as ever.
-enum Sureness : uint8_t { kBlocksAFlow, kBlocksAFlowThatPassed, kSilent };
+// With the last two all its packets were silenced, and with the last one others have passed meanwhile.
+enum Sureness : uint8_t { kBlocksAFlow, kBlocksAFlowThatPassed, kSilent, kSilentThroughout, kBypassed };
 
 Sureness sureness_of(const Verdict& blocked, const pb::FlowName& last_passed) {
   if (blocked.reason == Reason::kFunctionSilent) return kSilent;
   const bool had_passed = last_passed.log() == blocked.log && last_passed.flow() == blocked.flow;
   return had_passed ? kBlocksAFlowThatPassed : kBlocksAFlow;
+}
+
+bool is_all_silenced(const Verdict& verdict) {
+  return verdict.reason == Reason::kFunctionSilent && verdict.silenced >= verdict.packets;
+}
+
+bool is_bypassed(const pb::ChainHead& head) {
+  return head.has_blackout() && head.blackout_sureness() == kBypassed;
 }
 
 const std::string& blocker_of(const Verdict& blocked) {
@@ -72,11 +91,6 @@ void note_service(uint16_t service, pb::ChainHead& head) {
   const auto known = std::ranges::find(all, service);
   if (known != all.end() || all.size() == kMostServices) all.erase(known != all.end() ? known : all.begin());
   all.Add(service);
-}
-
-bool is_probe(const Verdict& blocked, const pb::ChainHead& head) {
-  return blocked.service != 0 && !head.services().empty() &&
-         std::ranges::count(head.services(), blocked.service) == 0;
 }
 
 // The burst with the earlier ones, if they are of its function, and probes only if it is.
@@ -113,13 +127,16 @@ void IncidentWriter::watch_for_blackout(const Verdict& verdict, uint64_t sequenc
   if (verdict.flow == kStrayFlow && verdict.reason == Reason::kTapBlind) forget_bursts(verdict);
   if (passage == Passage::kUnrelated) return;
   head_.set_dark_from(std::max(head_.dark_from(), head_.last_passed_time()));
+  if (head_.has_blackout() && head_.blackout_sureness() >= kSilentThroughout)
+    watch_silence(verdict, passage == Passage::kProven);
   const bool clock_went_back =
       !is_late &&
       is_gap(verdict.last_time, std::max(head_.dark_from(), head_.last_blocked_time()), 2 * kLongestBlock);
   if (head_.has_blackout() && !clock_went_back && !is_late && !is_near(head_.blackout(), verdict.last_time))
     note_pause(verdict, passage == Passage::kBlocked);
   if (clock_went_back || passage != Passage::kBlocked) head_.clear_earlier_bursts();
-  if (passage == Passage::kProven && verdict.service != 0 && verdict.dark_head.packets == 0)
+  if (passage == Passage::kProven && verdict.service != 0 && verdict.dark_head.packets == 0 &&
+      (verdict.service != kUnsureService || !newest_rules_))
     note_service(verdict.service, head_);
   if (clock_went_back) {
     if (head_.has_blackout()) end_blackout(head_.blackout().last_time());
@@ -130,8 +147,8 @@ void IncidentWriter::watch_for_blackout(const Verdict& verdict, uint64_t sequenc
   }
 
   if (passage == Passage::kBlocked) {
-    note_blocked(verdict, sequence);
-  } else if (passage == Passage::kProven && has_dark_ends(verdict)) {
+    if (!is_bypassed(head_) || is_all_silenced(verdict)) note_blocked(verdict, sequence);
+  } else if (passage == Passage::kProven && has_dark_ends(verdict) && !is_bypassed(head_)) {
     note_parts(verdict, sequence);
   } else {
     note_passage(verdict, passage == Passage::kProven);
@@ -148,10 +165,36 @@ void IncidentWriter::watch_for_blackout(const Verdict& verdict, uint64_t sequenc
   if (is_gap(head_.blackout_ended_by(), verdict.last_time, kLongestBlock)) close_ended_blackout();
 }
 
+// Under earlier rules, any service counts as known while none is.
+bool IncidentWriter::is_probe(const Verdict& blocked) const {
+  return blocked.service != 0 && (newest_rules_ || !head_.services().empty()) &&
+         std::ranges::count(head_.services(), blocked.service) == 0;
+}
+
+void IncidentWriter::watch_silence(const Verdict& verdict, bool has_passed) {
+  const pb::Incident& blackout = head_.blackout();
+  const bool is_within = !is_gap(blackout.last_time(), verdict.first_time, kSilenceProven);
+  if (is_all_silenced(verdict) && is_within && verdict.where == blackout.where()) return;
+  if (!is_bypassed(head_)) {
+    const bool has_gone_by = has_passed && verdict.policy_drops + verdict.silenced == 0 && is_within &&
+                             is_gap(blackout.first_time(), verdict.last_time, kOnsetError);
+    if (!has_gone_by)
+      head_.mutable_blackout()->set_first_time(std::max(blackout.first_time(), head_.dark_from()));
+    return head_.set_blackout_sureness(has_gone_by ? kBypassed : kSilent);
+  }
+  // By then any block that would prolong it has been listed.
+  if (is_all_silenced(verdict) ||
+      is_gap(blackout.last_time(), verdict.first_time, kSilenceProven + kLongestBlock)) {
+    const Nanos last = blackout.last_time();
+    end_blackout(last);
+    head_.set_dark_from(std::max(head_.dark_from(), last));
+  }
+}
+
 void IncidentWriter::note_pause(const Verdict& next, bool blocked) {
   const pb::Incident& blackout = head_.blackout();
   if (blackout.of_bursts() && blocked && blocker_of(next) == blackout.where() &&
-      (!blackout.only_probes() || is_probe(next, head_)))
+      (!blackout.only_probes() || is_probe(next)))
     return;
   const bool is_lesser =
       blackout.only_probes() && head_.earlier_bursts().blocks() > 0 && !head_.earlier_bursts().only_probes();
@@ -168,7 +211,7 @@ void IncidentWriter::forget_bursts(const Verdict& record) {
   head_.clear_earlier_bursts();
   // A silent function's witness has seen that nothing came out, whichever tagger it passed.
   if (newest_rules_ && is_stray_of_tagger(record) && head_.outages().taggers_size() > 1 &&
-      head_.blackout_sureness() == kSilent &&
+      head_.blackout_sureness() >= kSilent &&
       !is_gap(head_.blackout().last_time(), record.last_time, 3 * kLongestBlock))
     return;
   if (head_.has_blackout() && (head_.blackout().of_bursts() || !is_long_enough(head_.blackout())))
@@ -209,6 +252,7 @@ void IncidentWriter::note_parts(const Verdict& verdict, uint64_t sequence) {
   const Nanos passing_from = verdict.first_time + verdict.dark_head.microseconds * kMicrosecond;
   const Nanos passing_until = verdict.last_time - verdict.dark_tail.microseconds * kMicrosecond;
   Verdict part = verdict;
+  part.silenced = 0;  // It does not say which those were.
   const auto cut = [&](Nanos first, Nanos last, uint32_t packets) -> const Verdict& {
     part.first_time = first;
     part.last_time = last;
@@ -231,7 +275,8 @@ void IncidentWriter::note_passage(const Verdict& verdict, bool proven) {
   };
   if (head_.has_ended_blackout() && reaches(head_.ended_blackout()))
     head_.set_blackout_ended_by(std::min(head_.blackout_ended_by(), end_of(head_.ended_blackout())));
-  if (head_.has_blackout() && reaches(head_.blackout())) end_blackout(end_of(head_.blackout()));
+  if (head_.has_blackout() && reaches(head_.blackout()) && !is_bypassed(head_))
+    end_blackout(end_of(head_.blackout()));
   head_.set_dark_from(std::max(head_.dark_from(), verdict.last_time));
   if (!proven || verdict.last_time < head_.last_passed_time()) return;
   head_.set_last_passed_time(verdict.last_time);
@@ -243,9 +288,9 @@ void IncidentWriter::note_passage(const Verdict& verdict, bool proven) {
 // is too short to tell may be of two dead functions in turn, and goes on.
 void IncidentWriter::hand_over_blackout(const Verdict& blocked) {
   const pb::Incident& blackout = head_.blackout();
-  if (blocked.reason != Reason::kFunctionSilent || head_.blackout_sureness() != kSilent ||
+  if (blocked.reason != Reason::kFunctionSilent || head_.blackout_sureness() < kSilent ||
       blocked.where == blackout.where() || blocked.first_time < blackout.last_time() ||
-      (!is_long_enough(blackout) && (!blackout.only_probes() || is_probe(blocked, head_))))
+      (!is_long_enough(blackout) && (!blackout.only_probes() || is_probe(blocked))))
     return;
   head_.set_dark_from(std::max(head_.dark_from(), blackout.last_time()));
   end_blackout(blackout.last_time());
@@ -254,8 +299,9 @@ void IncidentWriter::hand_over_blackout(const Verdict& blocked) {
 // A block that reaches outside a blackout is counted whole.
 void IncidentWriter::note_blocked(const Verdict& verdict, uint64_t sequence, bool shows_service) {
   if (newest_rules_ && head_.has_blackout()) hand_over_blackout(verdict);
-  const bool is_known_service = shows_service && !is_probe(verdict, head_);
-  if (head_.has_ended_blackout() && verdict.first_time < head_.blackout_ended_by()) {
+  const bool is_known_service = shows_service && !is_probe(verdict);
+  const bool is_of_ended = head_.has_ended_blackout() && verdict.first_time < head_.blackout_ended_by();
+  if (is_of_ended) {
     pb::Incident& ended = *head_.mutable_ended_blackout();
     const Nanos began = ended.first_time();
     grow(ended, verdict, sequence);
@@ -267,7 +313,14 @@ void IncidentWriter::note_blocked(const Verdict& verdict, uint64_t sequence, boo
   head_.set_last_blocked_time(std::max(head_.last_blocked_time(), verdict.last_time));
   if (arrival_) head_.set_blocked_at(arrival_->clock);
   const bool begins = !head_.has_blackout();
-  if (verdict.last_time <= head_.dark_from() || (begins && head_.last_passed_time() == 0)) return;
+  const bool begins_silent = begins && newest_rules_ && is_all_silenced(verdict);
+  // What has lately passed did so during this block's silence, or after it.
+  const bool is_overlapped = begins_silent && !is_of_ended && verdict.last_time <= head_.dark_from() &&
+                             !is_gap(verdict.last_time, head_.dark_from(), kLongestBlock);
+  const Nanos dark_from = is_overlapped        ? verdict.first_time - 1
+                          : is_bypassed(head_) ? head_.blackout().first_time()
+                                               : head_.dark_from();
+  if (verdict.last_time <= dark_from || (begins && head_.last_passed_time() == 0)) return;
 
   pb::Incident& blackout = *head_.mutable_blackout();
   if (begins) {
@@ -282,9 +335,10 @@ void IncidentWriter::note_blocked(const Verdict& verdict, uint64_t sequence, boo
     blackout.set_where(blocker_of(verdict));
     head_.set_blackout_sureness(sureness);
   }
+  if (begins_silent) head_.set_blackout_sureness(kSilentThroughout);
   if (is_known_service) blackout.set_only_probes(false);
   grow(blackout, verdict, sequence);
-  blackout.set_first_time(std::max(blackout.first_time(), head_.dark_from()));
+  blackout.set_first_time(std::max(blackout.first_time(), dark_from));
 }
 
 void IncidentWriter::end_blackout(Nanos by) {

@@ -77,6 +77,8 @@ class IncidentWriter {
 
   // In blackouts.cc.
   void watch_for_blackout(const Verdict& verdict, uint64_t sequence, bool is_late);
+  void watch_silence(const Verdict& verdict, bool has_passed);
+  bool is_probe(const Verdict& blocked) const;
   void note_pause(const Verdict& next, bool blocked);
   void forget_bursts(const Verdict& record);
   void hand_over_blackout(const Verdict& blocked);

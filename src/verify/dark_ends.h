@@ -6,6 +6,7 @@
 
 #include "base/verdict.h"
 #include "tap/records.h"
+#include "tap/steering.h"
 #include "verify/recover/trace.h"
 
 namespace cw::verify {
@@ -48,7 +49,8 @@ class SendingTimes {
 // packets in the order that they were sent.
 class DarkEnds {
  public:
-  void keep(const SendingTimes& run) {
+  void keep(const SendingTimes& run, const recover::Trace& trace) {
+    note_first(run, trace, first_kept_);
     ++kept_;
     if (!passed_) {
       ++head_;
@@ -59,10 +61,15 @@ class DarkEnds {
   }
 
   void pass(const SendingTimes& run, const recover::Trace& trace) {
+    note_first(run, trace, first_passed_);
     if (!std::exchange(passed_, true)) head_until_ = std::min(head_until_, run.earliest(trace));
     tail_ = 0;
     tail_from_ = run.latest(trace);
   }
+
+  // Whether it is known what became of its very first packet. A run's packets are in order only among those
+  // that took one way.
+  bool knows_first() const { return first_kept_ == 0 || first_passed_ == 0; }
 
   // Says nothing if a packet that seemed kept has turned up, and so is not among those that the verdict
   // counts.
@@ -73,10 +80,21 @@ class DarkEnds {
   }
 
  private:
+  void note_first(const SendingTimes& run, const recover::Trace& trace, uint32_t& ways) {
+    if (run.first > first_run_) [[likely]]
+      return;
+    first_run_ = run.first;
+    ways |= 1U << (trace.envelope >> tap::Steering::kMarksAt & (2 * kBackMark - 1)) &
+            ~(first_kept_ | first_passed_);
+  }
+
   static uint32_t microseconds(Nanos time) {
     return static_cast<uint32_t>(std::clamp<Nanos>(time / kMicrosecond, 0, UINT32_MAX));
   }
 
+  Nanos first_run_ = kForever;
+  uint32_t first_kept_ = 0;    // A bit for each way whose first packet in that run was kept...
+  uint32_t first_passed_ = 0;  // ...or passed.
   Nanos head_until_ = 0;
   Nanos tail_from_ = 0;
   uint32_t kept_ = 0;

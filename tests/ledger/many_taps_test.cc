@@ -1,4 +1,7 @@
 // Incidents of a chain whose taps are many, on clocks of their own, and often blind.
+#include <gtest/gtest-spi.h>
+
+#include "base/unsure_service.h"
 #include "ledger/incident_writer.h"
 #include "ledger/incidents.h"
 #include "ledger/severity.h"
@@ -177,6 +180,56 @@ TEST_F(ManyTaps, N8021_FunctionsThatAreDeadInTurnEachHaveTheirBlackout) {
   std::map<std::string, uint64_t> packets;
   for (const pb::Incident& each : told(IncidentType::kBlackout)) packets[each.where()] += each.packets();
   EXPECT_THAT(packets, testing::ElementsAre(testing::Pair("firewall", 75), testing::Pair("ips", 200)));
+}
+
+// Each of its blocks lasts 0.9 s.
+Verdict lasting(Verdict verdict) {
+  verdict.last_time = verdict.first_time + 900 * kMillisecond;
+  return verdict;
+}
+
+TEST_F(ManyTaps, N8020_WhatGoesPastASilentFunctionDoesNotEndItsBlackout) {
+  for (uint64_t second = 0; second < 30; ++second) {
+    std::vector<Verdict> verdicts{lasting(clean(2, second))};
+    if (second >= 5 && second < 13) verdicts.push_back(lasting(silenced(second, "ips")));
+    if (second >= 8) verdicts.emplace_back(lasting(blocked(second))).flow = 4;
+    append_at(second, verdicts);
+  }
+  const std::vector<pb::Incident> blackouts = told(IncidentType::kBlackout);
+  ASSERT_THAT(blackouts, SizeIs(1));
+  EXPECT_EQ(blackouts[0].where(), "ips");
+  EXPECT_GE(blackouts[0].packets(), 6 * 25);
+  EXPECT_GE(blackouts[0].first_time(), kStart + 5 * kSecond);
+  EXPECT_LT(blackouts[0].last_time(), kStart + 13 * kSecond);
+}
+
+// It lets a packet out every few seconds, and blocks all the others.
+TEST_F(ManyTaps, N8020_SilencesWithAPauseBetweenThemMakeNone) {
+  for (uint64_t second = 0; second < 30; ++second) {
+    std::vector<Verdict> verdicts{lasting(clean(2, second))};
+    if (second % 2 == 1) verdicts.insert(verdicts.begin(), lasting(silenced(second)));
+    append_at(second, verdicts);
+  }
+  EXPECT_THAT(told(IncidentType::kBlackout), IsEmpty());
+}
+
+TEST_F(ManyTaps, Open_N8020_NorIfBothShareTheirBlocks) {
+  for (uint64_t second = 0; second < 20; ++second) {
+    Verdict pooled = lasting(second < 5 ? clean(3, second) : silenced(second, "ips"));
+    pooled.packets += 5;
+    append_at(second, {pooled});
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(told(IncidentType::kBlackout), SizeIs(1)), "size");
+}
+
+TEST_F(ManyTaps, N8028_NoServiceCountsAsPassedBeforeOneIsKnown) {
+  for (uint64_t second = 0; second < 10; ++second) {
+    Verdict verdict = second < 5 ? clean(3, second) : blocked(second);
+    verdict.service = second < 5 ? kUnsureService : second < 7 ? 443 : kUnsureService;
+    append_at(second, {verdict});
+  }
+  EXPECT_THAT(told(IncidentType::kBlackout), IsEmpty());
+  EXPECT_THAT(told(IncidentType::kAllBlocked), SizeIs(1));
 }
 
 TEST_F(ManyTaps, N8025_AConnectionsLaterPagesHaveItsFlowAtEachTagger) {

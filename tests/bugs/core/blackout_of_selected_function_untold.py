@@ -5,9 +5,6 @@ With `--way-back` the function has no selector, and those packets go the way bac
 With `--control` there are none of them.
 """
 
-# Open: N8020
-# Open: N8020 --way-back
-
 import os
 import sys
 import time

@@ -4,8 +4,6 @@ When the tenant makes no DNS query for 5 s, a critical `blackout` says that the 
 With `--control` the queries go on.
 """
 
-# Open: N8028
-
 import os
 import time
 

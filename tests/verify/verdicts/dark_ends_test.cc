@@ -18,7 +18,7 @@ Verdict ends_of(std::string_view packets, uint32_t turned_up = 0) {
   }
   const SendingTimes run(0, (std::ssize(traces) - 1) * kGap, traces);
   DarkEnds dark;
-  for (const Trace& trace : traces) trace.delivered() ? dark.pass(run, trace) : dark.keep(run);
+  for (const Trace& trace : traces) trace.delivered() ? dark.pass(run, trace) : dark.keep(run, trace);
   Verdict verdict{.policy_drops = static_cast<uint32_t>(std::ranges::count(packets, 'x')) - turned_up};
   dark.tell({.first = run.first, .last = run.last}, verdict);
   return verdict;
@@ -37,6 +37,19 @@ TEST(DarkEnds, HaveNoLengthWhereNothingDatesThose) {
 }
 
 TEST(DarkEnds, AreNotToldIfAKeptPacketHasTurnedUp) { EXPECT_EQ(ends_of("00xxx", 1).dark_tail, DarkEnd()); }
+
+// A proxy keeps all that takes its way. That one may have been sent before the packet that is listed first.
+TEST(DarkEnds, N8028_KnowTheFirstPacketsFateOnlyIfEachWayBeginsAlike) {
+  for (const Envelope way : {Envelope{0}, Envelope{1} << tap::Steering::kMarksAt}) {
+    const std::array traces{Trace{.exit_time = kSecond}, Trace{.envelope = way, .flags = Trace::kMissing}};
+    DarkEnds dark;
+    dark.pass({0, kGap, traces}, traces[0]);
+    dark.keep({kGap, 2 * kGap, {}}, traces[1]);
+    EXPECT_TRUE(dark.knows_first());
+    dark.keep({0, kGap, traces}, traces[1]);
+    EXPECT_EQ(dark.knows_first(), way == 0);
+  }
+}
 
 }  // namespace
 }  // namespace cw::verify::dark_ends_test
