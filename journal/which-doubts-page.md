@@ -21,6 +21,6 @@ So up to 8 extra packets of connections that were also in the gap's shadow raise
 An extra packet that is excused only because a restarted witness has forgotten what its function held is suspect as well. A function that truly holds a packet for over 3 s then raises a warning.
 
 **Wrong guess: that a deficit is a drop.** It held at 200 packets/s. But the core gives up packets that are on their way near a gap, and the witness may log them after all. So most honest chains of 2,000 packets/s paged at a restart
-([N8086](bugs/N8086-plain-restart-reads-suspect.md)). Only a surplus is judged now.
+([N8086](bugs/N8086-plain-restart-reads-suspect.md)). So a deficit counts only packets that are proven overdue.
 
-**What no count shows.** A drop before a blind exit, an injection at a blind tagger, a change of a packet, and a drop beside a blind witness. Nor do we judge while two taps have trouble, behind a function that makes packets, or across a change of owner. Those page only by adding up.
+**What no count shows.** A drop before a blind exit, an injection at a blind tagger, a change of a packet, and a drop beside a blind witness whose function may drop. Nor do we judge while two taps have trouble, behind a function that makes packets, or across a change of owner. Those page only by adding up.

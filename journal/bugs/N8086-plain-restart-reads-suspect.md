@@ -11,9 +11,9 @@ Class: WRONG
 
 **Fix.** Only a surplus is judged. That undoes the half of Q11's fix that paged for drops.
 
-**Options that lost.** A margin for the deficit would have to be the rate times the link's delay, which the link chooses. To count a packet only once it is proven overdue needs a new output of the core, and was not tried.
+**Options that lost.** A margin for the deficit would have to be the rate times the link's delay, which the link chooses. To count a packet only once it is proven overdue needs a new output of the core, which came later.
 
-**Cost.** Q11 is open again for drops, which raise `info` as in 0.7.0.
+**Cost.** Until then [Q11](Q11-doubted-deeds-page-nobody.md) was open again for drops.
 A `suspect` record still runs some 4 s past its gap, since it is dated by the core's present and must reach readers who have gone on. It now takes extra packets to get one.
 
 **Test.** `Suspects.N8086_*` failed in 7 of its 9 cases without the fix. `tests/bugs/limits/plain_restart_reads_suspect.py` passed 3 of 3 runs, and so did its control. It has no mark, since it has not had 20 runs under load.

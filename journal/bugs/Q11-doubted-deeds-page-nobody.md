@@ -13,7 +13,9 @@ Class: CLEAN
 
 **Cost.** A suspicion is told about 4 s after the excuse ends.
 
-**Still open.** A drop under a restart's excuse raises only `info`, as in 0.7.0, and so do injections that are fewer than the packets on their way to the witness as it comes back.
-Judging missing packets too was tried and undone, since it paged for plain restarts of busy chains ([N8086](N8086-plain-restart-reads-suspect.md)).
+**Drops.** To judge the core's doubts as missing packets paged for plain restarts of busy chains ([N8086](N8086-plain-restart-reads-suspect.md)). The core now names each packet that is overdue and that a gap excuses.
+If those outnumber the extra ones below a kernel witness, whose function may neither drop nor change packets, the time is `suspect`. A chain with a `switched` link is left out, since its honest refusals would page.
 
-**Test.** `Suspects.Q11_*` and `ManyTaps.Q11_*`. `Suspects.Open_Q11_SoDoesADrop` is expected to fail. `tests/bugs/core/doubted_deeds_page_nobody.py` passes, and so does its control. It has no mark, since it has not had 20 runs under load.
+**Still open.** Injections that are fewer than the packets on their way to the witness as it comes back raise only `info`. A surplus could go by the overdue packets too, but those leave out copies and marked frames, and so could page for an honest restart.
+
+**Test.** `Suspects.Q11_*` and `ManyTaps.Q11_*`. `Suspects.Open_Q11_*` is expected to fail. `tests/bugs/core/doubted_deeds_page_nobody.py` passes, and so does its control. It has no mark, since it has not had 20 runs under load.

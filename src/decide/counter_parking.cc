@@ -77,7 +77,7 @@ void Counter::expire_parked(Nanos bound, Tick& tick) {
       const Parked::Entry& each = due[at];
       if (!each.is_gone)
         tick.excuses->note_hidden(hop_, {each.source, each.connection, each.lo, each.hi},
-                                  parked_.digests()[at]);
+                                  each.names(parked_.digests()[at]), false);
     }
     Digests unpaid;
     for (size_t at = 0, passed = 0; paid < count && at < due.size(); ++at) {

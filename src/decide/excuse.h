@@ -27,8 +27,8 @@ class Excuses {
 
   virtual Excuse for_extra(int hop, const Seen& exit, const Names& names, Nanos now) = 0;
   virtual Excuse for_missing(int hop, const Seen& entry, const Names& names, Nanos now) = 0;
-  // An entry that it gives up unasked, since it may have left unlogged.
-  virtual void note_hidden(int hop, const Seen& entry, uint64_t digest) = 0;
+  // An entry is overdue, and may have left unlogged. Unless `was_asked`, for_missing() has not had it.
+  virtual void note_hidden(int hop, const Seen& entry, const Names& names, bool was_asked) = 0;
   // One of identical entries that have not all come out. While more of them follow, none may be proven
   // missing.
   virtual void note_copy(int hop, const Seen& entry) = 0;

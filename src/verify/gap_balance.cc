@@ -12,7 +12,8 @@ constexpr int64_t kMostTwins = 8;
 
 }  // namespace
 
-void GapBalance::add(const decide::Output& output, const decide::Core& core, Strays& strays) {
+void GapBalance::add(const decide::Output& output, int64_t vanished, const decide::Core& core,
+                     Strays& strays) {
   for (const decide::Doubt& doubt : output.doubts) {
     if (doubt.fate == decide::Fate::kGap) note(doubt.cause, doubt.hop, false, doubt.packet.label, core.now());
   }
@@ -21,6 +22,7 @@ void GapBalance::add(const decide::Output& output, const decide::Core& core, Str
   for (const decide::Doubt& doubt : output.doubts) {
     if (spell_ && doubt.fate == decide::Fate::kCopies) spell_->has_copies.set(doubt.packet.label % kPlaces);
   }
+  if (spell_) spell_->deficit += vanished - std::ssize(output.excused);
   if (!spell_ ||
       core.now() < std::max(spell_->last, recovery_.troubled_until(spell_->blind.point)) + kSettledAfter)
     return;
@@ -44,9 +46,8 @@ void GapBalance::note(decide::Cause cause, int hop, bool is_extra, Tag connectio
   }
 }
 
-bool GapBalance::is_suspect(const Spell& spell) const {
-  const Nanos since = spell.first - 2 * kSettledAfter;
-  if (spell.is_mixed || distrusted_ > since || layout_.has_mirror()) return false;
+// The doubts show no deficit, since the core also gives up packets that the witness may yet log.
+bool GapBalance::has_surplus(const Spell& spell) const {
   const bool is_translated = layout_.is_behind_nat(layout_.exit());
   if (spell.has_copies.any() && is_translated) return false;
   int64_t surplus = 0;
@@ -57,20 +58,26 @@ bool GapBalance::is_suspect(const Spell& spell) const {
     twins += is_translated ? spell.shadowed[place]
                            : std::clamp<int64_t>(spell.surplus[place], 0, spell.shadowed[place]);
   }
-  // A deficit proves nothing: the core gives up packets that are on their way near a gap, though the witness
-  // may yet log them.
   if (surplus <= std::min(twins, kMostTwins)) return false;
-  const std::string function = layout_.tap_name(spell.blind.point);
-  for (size_t point = 0; point < layout_.points(); ++point) {
-    const bool is_own = point > 0 && point < layout_.exit() && layout_.tap_name(point) == function;
-    if (!is_own && recovery_.troubled_until(point) > since) return false;
-  }
-  // Only a tagger's packets are known to be missing.
+  // Only a tagger's packets are doubted.
   const size_t hop = (spell.blind.point - 1) | 1;
   const auto makes_packets = [](const decide::Hop& each) {
     return each.rules.may_send || each.rules.may_answer || each.rules.recuts;
   };
   return std::ranges::none_of(shape_ | std::views::take(hop + 1), makes_packets);
+}
+
+bool GapBalance::is_suspect(const Spell& spell) const {
+  const Nanos since = spell.first - 2 * kSettledAfter;
+  if (spell.is_mixed || distrusted_ > since || layout_.has_mirror() ||
+      (spell.deficit <= 0 && !has_surplus(spell)))
+    return false;
+  const std::string function = layout_.tap_name(spell.blind.point);
+  for (size_t point = 0; point < layout_.points(); ++point) {
+    const bool is_own = point > 0 && point < layout_.exit() && layout_.tap_name(point) == function;
+    if (!is_own && recovery_.troubled_until(point) > since) return false;
+  }
+  return true;
 }
 
 }  // namespace cw::verify

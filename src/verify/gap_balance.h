@@ -11,7 +11,8 @@ namespace cw::verify {
 
 // A blind witness excuses any number of packets, but explains only those that passed it. Each of those is
 // missing on the hop above it, and extra on the hop below. If more are extra than missing, and no function
-// may make packets, some packet was added under the excuse, and that time gets a `suspect` record.
+// may make packets, some packet was added under the excuse, and that time gets a `suspect` record. So it does
+// if more are overdue above than extra below, and the function may not drop.
 //
 // The counts say nothing while any other tap has trouble too, nor of a connection with identical packets,
 // since one of those may come out in another's place. They are not saved, so a new owner gives none for
@@ -25,7 +26,8 @@ class GapBalance {
   // The core begins at this time, or its permissions may have changed by then.
   void distrust(Nanos time) { distrusted_ = std::max(distrusted_, time); }
 
-  void add(const decide::Output& output, const decide::Core& core, Strays& strays);
+  // `vanished` is as in Recovery::take_vanished().
+  void add(const decide::Output& output, int64_t vanished, const decide::Core& core, Strays& strays);
 
   bool idle() const { return !spell_ || !is_suspect(*spell_); }
 
@@ -37,6 +39,7 @@ class GapBalance {
     Nanos first = 0;  // The core's present at its first and last excuse.
     Nanos last = 0;
     bool is_mixed = false;
+    int64_t deficit = 0;  // Vanished packets less extra ones.
 
     // By connection, of which several share a place.
     std::array<int64_t, kPlaces> surplus{};   // Extra packets less missing ones.
@@ -45,6 +48,7 @@ class GapBalance {
   };
 
   void note(decide::Cause cause, int hop, bool is_extra, Tag connection, Nanos now);
+  bool has_surplus(const Spell& spell) const;
   bool is_suspect(const Spell& spell) const;
 
   const Layout& layout_;

@@ -46,8 +46,13 @@ bool Recovery::would_excuse(int hop, decide::Source entry, const decide::Names& 
          port_doubts_.may_excuse_missing(hop, names.envelope);
 }
 
-void Recovery::note_hidden(int hop, const decide::Seen& entry, uint64_t digest) {
-  marked_.note_hidden(hop, entry, digest);
+void Recovery::note_hidden(int hop, const decide::Seen& entry, const decide::Names& names, bool was_asked) {
+  if (!was_asked) marked_.note_hidden(hop, entry, names.digest);
+  // Honest switches refuse packets all the time.
+  const size_t function = hop | 1;
+  if (function + 1 < may_drop_.size() && gaps_.is_in_kernel(function) && !may_drop_[function] &&
+      !may_make_[function] && !has_switched_link_ && !would_excuse(hop & ~1, entry.source, names))
+    ++vanished_;
 }
 
 void Recovery::note_copy(int hop, const decide::Seen& entry) { marked_.note_copy(hop, entry); }

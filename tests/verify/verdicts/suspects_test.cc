@@ -51,6 +51,23 @@ TEST(Suspects, N8086_NorDoesOneOfABusyChainWithASlowLink) {
   }
 }
 
+TEST(Suspects, Q11_NorIfAHopBelowIsSlowOrPacketsHaveCopies) {
+  for (const size_t slow : {kLinkAboveIds, kLinkAboveIds + 1, kLinkBelowIds}) {
+    for (const Nanos delay : {20 * kMillisecond, 300 * kMillisecond, 2500 * kMillisecond}) {
+      const auto slow_down = [=](PlayedChain& chain) {
+        chain.play = [=, &chain](size_t hop, const Datagram& datagram) {
+          if (hop == slow) chain.deliver(hop, datagram, delay);
+          return hop == slow;
+        };
+        chain.every(30 * kMillisecond, 4 * kSecond, [&chain] { chain.send(PlayedChain::packet(0, 4000)); });
+      };
+      for (const Nanos between_packets : {5 * kMillisecond, 500 * kMicrosecond})
+        EXPECT_EQ(suspects_after(1, slow_down, between_packets), 0)
+            << slow << ", " << delay << ", " << between_packets;
+    }
+  }
+}
+
 TEST(Suspects, Q11_AnInjectionThatARestartExcusesLeavesOne) {
   const auto inject = [](PlayedChain& chain) {
     chain.deliver(kLinkBelowIds, PlayedChain::packet(9'999'999, 4000));
@@ -58,16 +75,29 @@ TEST(Suspects, Q11_AnInjectionThatARestartExcusesLeavesOne) {
   for (uint64_t seed = 1; seed <= 3; ++seed) EXPECT_EQ(suspects_after(seed, inject), 1) << seed;
 }
 
-TEST(Suspects, Open_Q11_SoDoesADrop) {
+TEST(Suspects, Q11_SoDoesADrop) {
   const auto drop = [](PlayedChain& chain) {
     chain.play = [done = false](size_t hop, const Datagram&) mutable {
       return hop == kLinkBelowIds && !std::exchange(done, true);
     };
   };
   for (uint64_t seed = 1; seed <= 3; ++seed) {
-    const size_t suspects = suspects_after(seed, drop);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(suspects, 1), "suspects");
+    for (const Nanos between_packets : {5 * kMillisecond, 200 * kMicrosecond})
+      EXPECT_EQ(suspects_after(seed, drop, between_packets), 1) << seed << ", " << between_packets;
   }
+}
+
+// Each packet that was inside the link as the witness came back is doubted, and so may stand for one that is
+// extra.
+TEST(Suspects, Open_Q11_SoDoesAnInjectionBesideASlowLink) {
+  const auto inject = [](PlayedChain& chain) {
+    chain.play = [&chain](size_t hop, const Datagram& datagram) {
+      if (hop == kLinkAboveIds) chain.deliver(hop, datagram, 300 * kMillisecond);
+      return hop == kLinkAboveIds;
+    };
+    chain.deliver(kLinkBelowIds, PlayedChain::packet(9'999'999, 4000));
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(suspects_after(1, inject, 500 * kMicrosecond), 1), "suspects");
 }
 
 TEST(ShedPackets, V701_AreCountedOnceWhetherOrNotALaterTapSawThem) {
