@@ -1,6 +1,6 @@
-# N8087: A chain that a dead link puts into a count has about a fifth of its drops in no finding
+# N8087: A chain that a dead link puts into a count had about a fifth of its drops in no finding
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** An outside tester (a model), whose report and runs these are.
@@ -11,8 +11,11 @@ It is CLEAN (deeds with no finding; no block of that time reads clean). Takes a 
 
 **How it showed.** 15,000 packets/s, `memory_mib = 32`, the second link dead for 9 s, no fault of a node. 110,235 to 111,096 of 135,000 drops were told, in 4 of 4 runs (one with a kill); 144d76e4 told 111,057. With the default memory all are told. The `drop` warning is raised.
 
-**Cause (by reading only).** A count's table has `bytes / hops / kBytesAnEntry` entries (`CoarseVerifier::add_hops`). A dead link needs 3 s of them, and the refused entries are excused (`excuse_entries`), so they are never missed.
+**Cause.** A count's table was too small for the 3 s of a dead link. It did keep the other entries by their number, which the report had missed. But every exit from the hop paid for the oldest of those, since it might be a twin of one.
+So when the link came back, its new packets paid for all that it had lost in the last 3 s and that had no name.
 
-**Fix.** Keep refused entries by their number, as `decide::Unnamed` does. Or list it as open.
+**Fix.** The refused names go into a filter, and only an exit that may be in it pays. A filter that is too full only brings the old rule back.
 
-**Script.** count_lets_off_a_dead_links_drops.py, in tests/bugs/limits.
+**Cost.** One word of a filter for each entry that finds no room, and for each exit while there are such. A hop that has room pays nothing.
+
+**Test.** `CoarseTransit.N8087_*`. `tests/bugs/limits/count_lets_off_a_dead_links_drops.py` has no mark, since it has not had 20 runs under load.

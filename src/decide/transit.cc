@@ -29,6 +29,7 @@ void Transit::advance(Nanos now, std::vector<Deeds>& out) {
   assert(now >= expired_at_);
   if (epoch_ == kLongAgo) epoch_ = now;
   recalled_.advance(now);
+  refused_.advance(now);
   if (now < expired_at_ + kTransitGrain) return;
   size_filter();
   expire(now, out);
@@ -87,7 +88,22 @@ size_t Transit::enter(const Packets& packets, Time time, const Packets& former) 
       unnamed.entries.push_back({last_by_, 0});
     unnamed.entries.back().packets += end - std::exchange(first, end);
   }
+  for (const std::span all : {names, former.names}) {
+    for (const uint64_t name : all.last(std::min(refused, all.size()))) refused_.add(name & kNameMask);
+  }
   return refused;
+}
+
+// Once a dead link is back, its new packets must not pay for those that it has lost.
+size_t Transit::may_be_unnamed(const Packets& exits, const Packets& former) const {
+  size_t count = 0;
+  for (size_t index = 0; !unnamed_.empty() && index < exits.names.size(); ++index) {
+    const auto has = [&](std::span<const uint64_t> names) {
+      return !names.empty() && names[index] != 0 && refused_.may_have(names[index] & kNameMask);
+    };
+    count += has(exits.names) || has(exits.aliases) || has(former.names) || has(former.aliases) ? 1 : 0;
+  }
+  return count;
 }
 
 // An exit's note need not be its entry's, so it pays under each.
@@ -186,7 +202,7 @@ void Transit::leave(const Packets& packets, Time time, bool in_shadow, std::vect
   assert(packets.states.empty() || packets.states.size() == names.size());
   assert(former.names.empty() || former.names.size() == names.size());
   assert(entered.empty() || entered.size() == names.size());
-  take_unnamed(names.size());
+  take_unnamed(may_be_unnamed(packets, former));
   const size_t first_deeds = out.size();
   const bool recalls = !rules_.may_send && (in_shadow || !recalled_.empty() || !packets.aliases.empty());
   const bool has_former = !former.names.empty();

@@ -98,8 +98,8 @@ class Transit {
   void advance(Nanos now, std::vector<Deeds>& out);
 
   // Returns how many it had no room to name, whose exits the caller must excuse.
-  // Their drops are told by number: each exit from the hop is taken for the oldest of them, whatever else it
-  // takes.
+  // Their drops are told by number: each exit that may be one of them is taken for the oldest, whatever else
+  // it takes.
   //
   // After a new key, `former` has the same packets by the key under which their copies may be inside.
   size_t enter(const Packets& packets, Time time, const Packets& former = {});
@@ -126,7 +126,7 @@ class Transit {
   size_t bytes() const {
     return inside_.bucket_count() * sizeof(*inside_.begin()) +
            copies_.bucket_count() * sizeof(*copies_.begin()) + listed_copies_ * sizeof(Copies) +
-           recalled_.bytes();
+           refused_.bytes() + recalled_.bytes();
   }
 
  private:
@@ -167,6 +167,7 @@ class Transit {
   Millis millis(Nanos time) const;
   Nanos nanos(Millis time) const { return epoch_ + time * kMillisecond; }
   bool take_copy(uint64_t name, Entry& entry);
+  size_t may_be_unnamed(const Packets& exits, const Packets& former) const;
   void size_filter();
   void expire(Nanos now, std::vector<Deeds>& out);
 
@@ -177,6 +178,8 @@ class Transit {
   std::map<uint8_t, Unnamed> unnamed_;  // By note. None is empty.
   RecentNames recalled_;
   size_t recalled_lately_ = 0;  // Since `expired_at_`.
+  // The names that had no room. A word of it takes 16 bytes.
+  RecentNames refused_{rules_.limit + kSecond, std::max(rules_.most_inside, rules_.filter_bytes / 16)};
   Nanos epoch_ = kLongAgo;
   Nanos expired_at_ = kLongAgo;
   Millis last_by_ = INT32_MIN;

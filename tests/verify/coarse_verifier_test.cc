@@ -242,6 +242,21 @@ TEST(CoarseTransit, TellsByNumberWhatItHadNoRoomToName) {
   EXPECT_THAT(deeds, testing::ElementsAre(testing::Field(&decide::Transit::Deeds::packets, 5)));
 }
 
+TEST(CoarseTransit, N8087_WhatPassesOnceALinkIsBackPaysForNoneThatItLost) {
+  decide::Transit transit({.limit = kSecond, .kept = kSecond, .most_inside = 30});
+  std::vector<decide::Transit::Deeds> deeds;
+  for (uint64_t step = 0; step < 500; ++step) {
+    const Nanos now = static_cast<Nanos>(step) * 10 * kMillisecond;
+    const std::array<uint64_t, 1> name{(step + 1) * 0x9e37'79b9'7f4a'7c15 & kDigestMask};
+    transit.advance(now, deeds);
+    transit.enter({name}, {now, now});
+    if (step >= 200) transit.leave({name}, {now, now}, true, deeds);
+  }
+  int64_t dropped = 0;
+  for (const decide::Transit::Deeds& each : deeds) dropped += each.kind == Kind::kDrop ? each.packets : 0;
+  EXPECT_EQ(dropped, 200);
+}
+
 // Packets with few names, so many copies, wait for up to the limit and leave in any order.
 TEST(CoarseTransit, WithTooLittleRoomItTellsNoMoreThanWasDroppedAndNoLater) {
   constexpr Nanos kStep = 10 * kMillisecond;
