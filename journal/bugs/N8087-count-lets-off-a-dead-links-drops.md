@@ -14,8 +14,18 @@ It is CLEAN (deeds with no finding; no block of that time reads clean). Takes a 
 **Cause.** A count's table was too small for the 3 s of a dead link. It did keep the other entries by their number, which the report had missed. But every exit from the hop paid for the oldest of those, since it might be a twin of one.
 So when the link came back, its new packets paid for all that it had lost in the last 3 s and that had no name.
 
-**Fix.** The refused names go into a filter, and only an exit that may be in it pays. A filter that is too full only brings the old rule back.
+**Fix.** The refused names of each half second go into a filter. An exit pays only if some filter may have it, and for none from before the first such.
 
-**Cost.** One word of a filter for each entry that finds no room, and for each exit while there are such. A hop that has room pays nothing.
+| Tried, in simulated time at 15,000 packets/s with 8 to 32 MiB | Drops told |
+|---|---|
+| One filter of all refused names | 67 to 99.9%. The table is still full when the link comes back, so the new packets are refused too, and paid for the older ones. |
+| One filter, with each name's half second in its hash | 87 to 99.5%. Eight look-ups in a crowded filter made too many mistakes. |
+| **A filter for each half second** | 99.2 to 99.96% |
 
-**Test.** `CoarseTransit.N8087_*`. `tests/bugs/limits/count_lets_off_a_dead_links_drops.py` has no mark, since it has not had 20 runs under load.
+The script told 111,605 of 135,000 with the first, which we had landed on the strength of a unit test. It tells over 134,000 with the later ones.
+
+**What is not told** is about 50 ms of drops each time that a count ends amid the outage. That is the [seam's stated limit](../../src/verify/counting.md#handoff), by its size and by when it shows. We did not trace it further.
+
+**Cost.** While a hop has refused entries, each exit takes up to eight look-ups in small filters. We did not time that. A hop that has room pays nothing.
+
+**Test.** `DeadLinkInACount.N8087_*` and `CoarseTransit.N8087_*`. `tests/bugs/limits/count_lets_off_a_dead_links_drops.py` has no mark, since it has not had 20 runs under load.

@@ -16,6 +16,8 @@ constexpr uint64_t with_trait(uint64_t name, uint64_t trait) {
 }
 constexpr uint64_t kWasSpoilt = UINT8_MAX + 1;
 
+constexpr int kPeriodBits = 9;  // A refused name is kept with its time, to so many bits of milliseconds.
+
 }  // namespace
 
 // Rounded down. A count that lasted for weeks would find nothing overdue.
@@ -29,7 +31,6 @@ void Transit::advance(Nanos now, std::vector<Deeds>& out) {
   assert(now >= expired_at_);
   if (epoch_ == kLongAgo) epoch_ = now;
   recalled_.advance(now);
-  refused_.advance(now);
   if (now < expired_at_ + kTransitGrain) return;
   size_filter();
   expire(now, out);
@@ -88,34 +89,45 @@ size_t Transit::enter(const Packets& packets, Time time, const Packets& former) 
       unnamed.entries.push_back({last_by_, 0});
     unnamed.entries.back().packets += end - std::exchange(first, end);
   }
-  for (const std::span all : {names, former.names}) {
-    for (const uint64_t name : all.last(std::min(refused, all.size()))) refused_.add(name & kNameMask);
-  }
+  note_refused(names.last(refused));
+  if (!former.names.empty()) note_refused(former.names.last(refused));
   return refused;
 }
 
-// Once a dead link is back, its new packets must not pay for those that it has lost.
-size_t Transit::may_be_unnamed(const Packets& exits, const Packets& former) const {
-  size_t count = 0;
-  for (size_t index = 0; !unnamed_.empty() && index < exits.names.size(); ++index) {
-    const auto has = [&](std::span<const uint64_t> names) {
-      return !names.empty() && names[index] != 0 && refused_.may_have(names[index] & kNameMask);
-    };
-    count += has(exits.names) || has(exits.aliases) || has(former.names) || has(former.aliases) ? 1 : 0;
+void Transit::note_refused(std::span<const uint64_t> names) {
+  if (names.empty()) return;
+  const size_t periods = (rules_.limit / kMillisecond >> kPeriodBits) + 2;
+  const size_t words = std::max(rules_.most_inside, rules_.filter_bytes / sizeof(uint64_t)) / periods;
+  RecentNames& filter = refused_.try_emplace(last_by_ >> kPeriodBits, kForever, words).first->second;
+  for (const uint64_t name : names) filter.add(name & kNameMask);
+}
+
+// An exit pays for none from before the first period in which it may have been refused. Otherwise a dead link
+// that is back would pay with its new packets for those that it has lost.
+void Transit::pay_unnamed(const Packets& exits, const Packets& former) {
+  std::map<Millis, size_t> by_period;
+  for (size_t index = 0; index < exits.names.size(); ++index) {
+    const auto first = std::ranges::find_if(refused_, [&](const auto& period) {
+      const auto has = [&](std::span<const uint64_t> names) {
+        return !names.empty() && period.second.may_have(names[index] & kNameMask);
+      };
+      return has(exits.names) || has(exits.aliases) || has(former.names) || has(former.aliases);
+    });
+    if (first != refused_.end()) ++by_period[first->first];
   }
-  return count;
+  for (const auto& [period, count] : by_period) take_unnamed(count, period);
 }
 
 // An exit's note need not be its entry's, so it pays under each.
-void Transit::take_unnamed(size_t exits) {
+void Transit::take_unnamed(size_t exits, Millis period) {
   for (auto& [note, unnamed] : unnamed_) {
-    for (size_t left = exits; left > 0 && !unnamed.entries.empty();) {
-      uint32_t& oldest = unnamed.entries.front().packets;
-      const auto taken = static_cast<uint32_t>(std::min<size_t>(left, oldest));
+    size_t left = exits;
+    for (Copies& entries : unnamed.entries) {
+      const size_t taken = entries.by >> kPeriodBits < period ? 0 : std::min<size_t>(left, entries.packets);
       left -= taken;
-      oldest -= taken;
-      if (oldest == 0) unnamed.entries.pop_front();
+      entries.packets -= taken;
     }
+    std::erase_if(unnamed.entries, [](const Copies& entries) { return entries.packets == 0; });
   }
   std::erase_if(unnamed_, [](const auto& each) { return each.second.entries.empty(); });
 }
@@ -202,7 +214,7 @@ void Transit::leave(const Packets& packets, Time time, bool in_shadow, std::vect
   assert(packets.states.empty() || packets.states.size() == names.size());
   assert(former.names.empty() || former.names.size() == names.size());
   assert(entered.empty() || entered.size() == names.size());
-  take_unnamed(may_be_unnamed(packets, former));
+  if (!unnamed_.empty()) pay_unnamed(packets, former);
   const size_t first_deeds = out.size();
   const bool recalls = !rules_.may_send && (in_shadow || !recalled_.empty() || !packets.aliases.empty());
   const bool has_former = !former.names.empty();
@@ -248,6 +260,7 @@ void Transit::leave(const Packets& packets, Time time, bool in_shadow, std::vect
 
 void Transit::expire(Nanos now, std::vector<Deeds>& out) {
   expired_at_ = now;
+  refused_.erase(refused_.begin(), refused_.lower_bound(millis(now - rules_.limit) >> kPeriodBits));
   if (inside_.bucket_count() > kSmallTransit && inside_.size() < inside_.bucket_count() / 64)
     inside_.rehash(inside_.bucket_count() / 2);
   if (inside_.empty() && unnamed_.empty()) return;
@@ -266,7 +279,7 @@ void Transit::expire(Nanos now, std::vector<Deeds>& out) {
     for (auto& entries = unnamed.entries; !entries.empty() && entries.front().by < due; entries.pop_front())
       overdue[{entries.front().by, unnamed.since, note}] += entries.front().packets;
   }
-  take_unnamed(0);
+  take_unnamed(0, 0);
   for (const auto& [key, packets] : overdue) {
     const auto [by, since, note] = key;
     out.push_back({Kind::kDrop, note, packets, {nanos(since), nanos(by)}});

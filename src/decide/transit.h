@@ -98,8 +98,8 @@ class Transit {
   void advance(Nanos now, std::vector<Deeds>& out);
 
   // Returns how many it had no room to name, whose exits the caller must excuse.
-  // Their drops are told by number: each exit that may be one of them is taken for the oldest, whatever else
-  // it takes.
+  // Their drops are told by number: each exit that may be one of them is taken for the oldest of its time,
+  // whatever else it takes.
   //
   // After a new key, `former` has the same packets by the key under which their copies may be inside.
   size_t enter(const Packets& packets, Time time, const Packets& former = {});
@@ -124,9 +124,10 @@ class Transit {
   std::vector<Deeds> owed_since(Nanos time) const;
 
   size_t bytes() const {
+    size_t filters = recalled_.bytes();
+    for (const auto& [period, filter] : refused_) filters += filter.bytes();
     return inside_.bucket_count() * sizeof(*inside_.begin()) +
-           copies_.bucket_count() * sizeof(*copies_.begin()) + listed_copies_ * sizeof(Copies) +
-           refused_.bytes() + recalled_.bytes();
+           copies_.bucket_count() * sizeof(*copies_.begin()) + listed_copies_ * sizeof(Copies) + filters;
   }
 
  private:
@@ -163,11 +164,12 @@ class Transit {
   std::optional<uint64_t> take(uint64_t name, uint64_t left, const Packets& packets);
   std::optional<uint64_t> recalled_state(const Packets& packets, size_t index) const;
   std::optional<uint64_t> recalled_state(uint64_t name, uint64_t left) const;
-  void take_unnamed(size_t exits);
+  void take_unnamed(size_t exits, Millis period);
   Millis millis(Nanos time) const;
   Nanos nanos(Millis time) const { return epoch_ + time * kMillisecond; }
   bool take_copy(uint64_t name, Entry& entry);
-  size_t may_be_unnamed(const Packets& exits, const Packets& former) const;
+  void note_refused(std::span<const uint64_t> names);
+  void pay_unnamed(const Packets& exits, const Packets& former);
   void size_filter();
   void expire(Nanos now, std::vector<Deeds>& out);
 
@@ -177,9 +179,8 @@ class Transit {
   size_t listed_copies_ = 0;
   std::map<uint8_t, Unnamed> unnamed_;  // By note. None is empty.
   RecentNames recalled_;
-  size_t recalled_lately_ = 0;  // Since `expired_at_`.
-  // The names that had no room. A word of it takes 16 bytes.
-  RecentNames refused_{rules_.limit + kSecond, std::max(rules_.most_inside, rules_.filter_bytes / 16)};
+  size_t recalled_lately_ = 0;             // Since `expired_at_`.
+  std::map<Millis, RecentNames> refused_;  // The names that had no room, by the period of their `by`.
   Nanos epoch_ = kLongAgo;
   Nanos expired_at_ = kLongAgo;
   Millis last_by_ = INT32_MIN;

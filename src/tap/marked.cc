@@ -27,7 +27,10 @@ std::vector<Marked> read_marked(Reader& in, Nanos now) {
   std::vector<Marked> frames;
   for (int64_t time = now / kMicrosecond; frames.size() < count && in.ok();) {
     const uint64_t head = in.varint();
-    if ((head & 7) > static_cast<uint8_t>(Marked::Kind::kExpiry)) in.fail();
+    if ((head & 7) > static_cast<uint8_t>(Marked::Kind::kExpiry)) {
+      in.fail();
+      break;
+    }
     time = wrapping_sub(time, in.zigzag());
     frames.push_back({static_cast<Marked::Kind>(head & 7), static_cast<uint16_t>(head >> 4),
                       static_cast<Nanos>(static_cast<uint64_t>(time) * kMicrosecond), read_name()});

@@ -291,6 +291,26 @@ TEST_F(Stall, Open_N8351_AmidManyLossesIsNoInjectionAfterAMove) {
   EXPECT_NONFATAL_FAILURE(expect_only_drops(), "found");
 }
 
+// By the verifier's MiB, and the seconds for which the link is dead.
+class DeadLinkInACount : public HeavyHarm, public testing::WithParamInterface<std::tuple<int, int>> {};
+INSTANTIATE_TEST_SUITE_P(, DeadLinkInACount,
+                         testing::Combine(testing::Values(8, 16, 32), testing::Values(5, 9, 14)));
+
+TEST_P(DeadLinkInACount, N8087_HasItsDropsTold) {
+  const auto [mib, seconds] = GetParam();
+  service().limit_memory(mib << 20);
+  send(2 * kBusy, 3 * kSecond);
+  lose(PlayedChain::kLastLink, [](uint32_t) { return true; });
+  send(2 * kBusy, seconds * kSecond);
+  lose(PlayedChain::kLastLink, [](uint32_t) { return false; });
+  send(2 * kBusy, 4 * kSecond);
+  // Where a count ends amid the outage, some drops are taken for ones that it has told.
+  EXPECT_THAT(
+      chain_.findings(),
+      ElementsAre(Pair("drop dpi>exit", testing::AllOf(testing::Le(lost_), testing::Ge(lost_ * 99 / 100)))));
+  EXPECT_GT(service().stats().backlogs_skipped, 0);
+}
+
 // By the least and the most milliseconds that a message to or from a witness takes.
 class FarWitnesses : public HeavyHarm, public testing::WithParamInterface<std::pair<int, int>> {};
 INSTANTIATE_TEST_SUITE_P(, FarWitnesses,
