@@ -74,6 +74,8 @@ class ChainList {
   const Zone& tail_zone() const { return tail_zone_; }
   const std::string& tail() const { return tail_.bytes(); }
 
+  std::vector<Zone> page_zones(Rows& rows, uint64_t from, uint64_t to) const;  // As the function.
+
   void append(const Step& step, Transaction& transaction);
 
   // From rules 3, at the first claim or append.
@@ -111,7 +113,8 @@ class ChainList {
   Zone window_;
   Zone tail_zone_;
   PageWriter tail_;
-  std::string new_zones_;  // Of the pages that this command has sealed.
+  std::string new_zones_;         // Of the pages that this command has sealed.
+  std::vector<Zone> last_pages_;  // Of the open window.
   FlowIndexer indexer_;
   uint64_t saved_appends_;  // Those that the store includes.
 };

@@ -11,11 +11,6 @@ constexpr Nanos kOpenAtMost = 5 * kSecond;
 // An estimate never says that nothing was missed.
 constexpr double kMostEstimated = 0.9999;
 
-// A server's verdicts may hold any numbers at all.
-int64_t wrapping_sum(int64_t one, int64_t other) {
-  return static_cast<int64_t>(static_cast<uint64_t>(one) + static_cast<uint64_t>(other));
-}
-
 }  // namespace
 
 bool is_stray_of_tagger(const Verdict& verdict) {
@@ -83,11 +78,9 @@ void add_coverage(const pb::Coverage& part, pb::Coverage& sum) {
   sum.set_watched_packets(sum.watched_packets() + part.watched_packets());
   sum.set_unwatched_ms(sum.unwatched_ms() + part.unwatched_ms());
   sum.set_unwatched_packets(sum.unwatched_packets() + part.unwatched_packets());
-  sum.set_only_counted(wrapping_sum(sum.only_counted(), part.only_counted()));
-  sum.set_missed(wrapping_sum(sum.missed(), part.missed()));
-  sum.set_timed_packets(sum.timed_packets() + part.timed_packets());
-  sum.set_outage_ms(sum.outage_ms() + part.outage_ms());
-  sum.set_spanned_ms(sum.spanned_ms() + part.spanned_ms());
+  add_coverage(TimedCoverage{part.only_counted(), part.missed(), part.timed_packets(), part.outage_ms(),
+                             part.spanned_ms()},
+               sum);
   sum.set_elapsed_ms(sum.elapsed_ms() + part.elapsed_ms());
   sum.set_unknown_ms(sum.unknown_ms() + part.unknown_ms());
 }

@@ -23,6 +23,28 @@ void redate_outage(Verdict& record, Nanos behind_for, Nanos at_most);
 
 void add_coverage(const pb::Coverage& part, pb::Coverage& sum);
 
+// The few figures that each verdict may add to under rules 3. They are named as in a Coverage.
+struct TimedCoverage {
+  int64_t only_counted = 0;
+  int64_t missed = 0;
+  uint64_t timed_packets = 0;
+  uint64_t outage_ms = 0;
+  uint64_t spanned_ms = 0;
+};
+
+// A server's verdicts may hold any numbers at all.
+inline int64_t wrapping_sum(int64_t one, int64_t other) {
+  return static_cast<int64_t>(static_cast<uint64_t>(one) + static_cast<uint64_t>(other));
+}
+
+inline void add_coverage(const TimedCoverage& part, pb::Coverage& sum) {
+  sum.set_only_counted(wrapping_sum(sum.only_counted(), part.only_counted));
+  sum.set_missed(wrapping_sum(sum.missed(), part.missed));
+  sum.set_timed_packets(sum.timed_packets() + part.timed_packets);
+  sum.set_outage_ms(sum.outage_ms() + part.outage_ms);
+  sum.set_spanned_ms(sum.spanned_ms() + part.spanned_ms);
+}
+
 // `rest` is what an outage of length `whole` adds. Takes the time and the estimate of a part of it off that.
 pb::Coverage take_portion(Nanos part, Nanos whole, pb::Coverage& rest);
 

@@ -111,9 +111,9 @@ void FlowIndexer::put_flows(raft::Batch& changes) {
   std::vector<FlowEntry> flows = std::exchange(new_flows_, {});
   std::ranges::stable_sort(flows, {}, &FlowEntry::id);
   flows.erase(std::ranges::unique(flows, {}, &FlowEntry::id).begin(), flows.end());
-  with_rows_.clear();
   for (auto entry = flows.begin(); entry != flows.end();) {
     const RowKey key = flow_key(chain_, entry->id);
+    with_rows_.erase(bucket_of(entry->id));
     std::string row;
     Writer out(row);
     do {

@@ -78,7 +78,8 @@ class FlowIndexer {
   boost::unordered_flat_map<FlowId, Presence> buckets_;  // A cache of the rows.
   std::vector<FlowId> changed_;
   std::vector<FlowEntry> new_flows_;
-  std::map<FlowId, uint64_t> with_rows_;  // By bucket, as far as had_row() has looked.
+  // By bucket, as far as had_row() has looked. No row expires while its bucket is in the open window.
+  boost::unordered_flat_map<FlowId, uint64_t> with_rows_;
 };
 
 // Erases what FlowIndexer wrote for a window that expires, or for some of its pages. Windows expire oldest

@@ -3,8 +3,6 @@
 #include <cassert>
 #include <ranges>
 
-#include "ledger/coverage.h"
-
 namespace cw::ledger {
 namespace {
 
@@ -83,13 +81,12 @@ void join(const pb::Outage& other, pb::Outage& sum) {
 }
 
 // Adds the outage's packets that no verdict has, or with a `sign` of -1 takes them off.
-void add_unlisted(const pb::Outage& outage, int sign, pb::Coverage& sum) {
+void add_unlisted(const pb::Outage& outage, int sign, TimedCoverage& sum) {
   const uint64_t of_counted = std::min(outage.listed(), outage.counted());
   const uint64_t of_guessed = std::min(outage.listed() - of_counted, outage.guessed());
-  pb::Coverage part;
-  part.set_only_counted(sign * static_cast<int64_t>(outage.counted() - of_counted));
-  part.set_missed(sign * static_cast<int64_t>(outage.guessed() - of_guessed));
-  add_coverage(part, sum);
+  sum.only_counted =
+      wrapping_sum(sum.only_counted, sign * static_cast<int64_t>(outage.counted() - of_counted));
+  sum.missed = wrapping_sum(sum.missed, sign * static_cast<int64_t>(outage.guessed() - of_guessed));
 }
 
 void join_closest(OutageList& list) {
@@ -100,7 +97,7 @@ void join_closest(OutageList& list) {
 }
 
 // The `length` of `added` must be only what the list lacks.
-void add_outage(pb::Outage added, OutageList& list, pb::Coverage& change) {
+void add_outage(pb::Outage added, OutageList& list, TimedCoverage& change) {
   const auto begin = std::ranges::lower_bound(list, added.first(), {}, &pb::Outage::last);
   const auto end = std::ranges::upper_bound(list, added.last(), {}, &pb::Outage::first);
   for (const pb::Outage& met : std::ranges::subrange(begin, end)) {
@@ -207,7 +204,7 @@ uint64_t packets_in(Dates time, const Tagger& tagger, Nanos sample, Nanos idle =
 }
 
 // Traffic may have begun within the outage. If it began after it, it says nothing.
-void review_last_outage(Dates block, bool was_idle, Tagger& tagger, pb::Coverage& change) {
+void review_last_outage(Dates block, bool was_idle, Tagger& tagger, TimedCoverage& change) {
   pb::Outage& outage = *tagger.mutable_outages()->rbegin();
   const Nanos since = block.last - outage.last();
   if (outage.is_reviewed() || (!was_idle && since < kSampleAfter)) return;
@@ -220,7 +217,7 @@ void review_last_outage(Dates block, bool was_idle, Tagger& tagger, pb::Coverage
 }
 
 // Returns how many of the packets lie in outages, in proportion to their time.
-uint64_t list_packets(Dates dates, uint64_t packets, Tagger& tagger, pb::Coverage& change) {
+uint64_t list_packets(Dates dates, uint64_t packets, Tagger& tagger, TimedCoverage& change) {
   uint64_t listed = 0;
   for (pb::Outage& outage : *tagger.mutable_outages()) {
     const Nanos overlap = dates.overlap(outage);
@@ -250,17 +247,17 @@ bool lies_in_outage(Nanos date, const Tagger& tagger, bool is_guessed = false) {
 
 // Before the tagger has an outage for those dates.
 void note_spanned(Dates dates, const Tagger& tagger, Nanos arrived, pb::Outages& outages,
-                  pb::Coverage& change) {
+                  TimedCoverage& change) {
   const bool went_back = dates.last < outages.spanned_to() - kMinute && !lies_in_outage(dates.last, tagger);
   if (went_back) outages.set_spanned_to(dates.first);
   const Nanos news = std::clamp<Nanos>(dates.last - outages.spanned_to(), 0, dates.length() + kLongestPause);
   outages.set_spanned_to(std::max(outages.spanned_to(), dates.last));
   outages.set_known_to(std::min(outages.known_to() + news, arrived));
-  change.set_spanned_ms(whole_milliseconds(news, dates.last));
+  change.spanned_ms = whole_milliseconds(news, dates.last);
 }
 
 void add_own_outage(const Verdict& record, Dates dates, uint64_t listed, Tagger& tagger,
-                    pb::Coverage& change) {
+                    TimedCoverage& change) {
   pb::Outage added = news_of(dates, tagger.outages());
   added.set_listed(listed);
   if (record.reason == Reason::kTapOverflow && listed > 0) {
@@ -283,10 +280,10 @@ bool tells_of_outage(const Verdict& verdict) {
          (is_stray_of_tagger(verdict) && verdict.reason == Reason::kTapOverflow);
 }
 
-pb::Coverage note_outage(const Verdict& record, Nanos arrived, pb::Outages& outages) {
+TimedCoverage note_outage(const Verdict& record, Nanos arrived, pb::Outages& outages) {
   const Dates dates = dates_of(record.first_time, record.last_time);
-  pb::Coverage change;
-  change.set_timed_packets(record.packets);
+  TimedCoverage change;
+  change.timed_packets = record.packets;
   Tagger& own = tagger_of(record.tagger, outages);
   note_spanned(dates, own, arrived, outages, change);
   add_own_outage(record, dates, record.packets, own, change);
@@ -295,14 +292,14 @@ pb::Coverage note_outage(const Verdict& record, Nanos arrived, pb::Outages& outa
       add_own_outage(record, dates, 0, other, change);
   }
   pb::Outage of_any = news_of(dates, outages.of_any());
-  change.set_outage_ms(whole_milliseconds(of_any.length(), dates.last));
+  change.outage_ms = whole_milliseconds(of_any.length(), dates.last);
   add_outage(std::move(of_any), *outages.mutable_of_any(), change);
   return change;
 }
 
-pb::Coverage note_packets(const Verdict& verdict, Nanos arrived, pb::Outages& outages) {
-  pb::Coverage change;
-  change.set_timed_packets(verdict.packets);
+TimedCoverage note_packets(const Verdict& verdict, Nanos arrived, pb::Outages& outages) {
+  TimedCoverage change;
+  change.timed_packets = verdict.packets;
   if (verdict.packets == 0 || verdict.flow == kStrayFlow) return change;
   const Dates block = dates_of(verdict.first_time, verdict.last_time);
   Tagger& tagger = tagger_of(verdict.tagger, outages);
@@ -323,11 +320,11 @@ pb::Coverage note_packets(const Verdict& verdict, Nanos arrived, pb::Outages& ou
 }
 
 // A count begins before the last blocks, and may begin before the end of an earlier one.
-pb::Coverage note_count(const pb::LedgerCommand::Count& count, Nanos arrived, pb::Outages& outages) {
+TimedCoverage note_count(const pb::LedgerCommand::Count& count, Nanos arrived, pb::Outages& outages) {
   const Dates whole = dates_of(count.first_time(), count.last_time());
   Tagger& tagger = tagger_of(count.tagger(), outages);
   const Dates dates{whole.last - part_without_blocks(whole, tagger), whole.last};
-  pb::Coverage change;
+  TimedCoverage change;
   if (dates.length() == 0) return change;
   note_spanned(dates, tagger, arrived, outages, change);
   pb::Outage added = news_of(dates, tagger.outages());

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ledger/protocol.h"
+#include "ledger/coverage.h"
 
 // What a chain's blocks leave out: the times in which a tagger was not watching, and the packets of those
 // times. From rules 3. All dates are on the chain's clock.
@@ -15,9 +15,10 @@ namespace cw::ledger {
 bool tells_of_outage(const Verdict& verdict);
 
 // Each of these returns what to add to the chain's coverage. `arrived` is on the ledger's clock.
-pb::Coverage note_outage(const Verdict& record, Nanos arrived, pb::Outages& outages);
-pb::Coverage note_packets(const Verdict& verdict, Nanos arrived, pb::Outages& outages);  // Any other verdict.
-pb::Coverage note_count(const pb::LedgerCommand::Count& count, Nanos arrived, pb::Outages& outages);
+TimedCoverage note_outage(const Verdict& record, Nanos arrived, pb::Outages& outages);
+TimedCoverage note_packets(const Verdict& verdict, Nanos arrived,
+                           pb::Outages& outages);  // Any other verdict.
+TimedCoverage note_count(const pb::LedgerCommand::Count& count, Nanos arrived, pb::Outages& outages);
 
 // Whether it is of a tagger that was silent, and which other taggers' verdicts have overtaken.
 bool is_overtaken(const Verdict& verdict, const pb::Outages& outages);

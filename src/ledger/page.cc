@@ -150,7 +150,8 @@ void write_others(Writer& out, const std::vector<Alternative>& others) {
   }
 }
 
-void write_findings(Writer& out, const std::vector<Finding>& findings, bool with_explanations) {
+[[gnu::noinline]] void write_findings(Writer& out, const std::vector<Finding>& findings,
+                                      bool with_explanations) {
   out.varint(findings.size());
   for (const Finding& finding : findings) {
     out.fixed(static_cast<uint8_t>(finding.kind) |
@@ -202,7 +203,7 @@ void drop_preface(Verdict& verdict) {
   verdict.suspect = false;
 }
 
-void PageWriter::add(const Verdict& verdict) {
+[[gnu::flatten]] void PageWriter::add(const Verdict& verdict) {
   Writer out(bytes_);
   if (count_++ == 0) out.fixed(kPageVersion, 1);
   write_preface(out, verdict, context_);
@@ -272,7 +273,7 @@ void PageReader::read_others(std::vector<Alternative>& others) {
                {static_cast<Kind>(in_.fixed(1) & kKindMask), std::string(read_place())});
 }
 
-void PageReader::read_findings(std::vector<Finding>& findings, bool with_explanations) {
+[[gnu::noinline]] void PageReader::read_findings(std::vector<Finding>& findings, bool with_explanations) {
   for (size_t left = in_.count(); left > 0 && in_.ok(); --left) {
     Finding finding;
     const uint64_t byte = in_.fixed(1);
@@ -325,7 +326,7 @@ uint8_t PageReader::read_rare_parts(Verdict& verdict) {
   return rarer;
 }
 
-bool PageReader::next(Verdict& verdict) {
+[[gnu::flatten]] bool PageReader::next(Verdict& verdict) {
   if (in_.done()) return false;
   const uint64_t flags = read_preface(verdict);
   if ((flags & kOutcomeMask) > static_cast<uint8_t>(Outcome::kUnverifiable)) {

@@ -66,7 +66,7 @@ class Walk {
     if (from >= to) return;
     if (plan_.may_match(window_)) {
       const Zone& tail = chain_.tail_zone();
-      std::vector<Zone> pages = page_zones(rows_, chain_.id(), from, std::min(to, tail.first));
+      std::vector<Zone> pages = chain_.page_zones(rows_, from, std::min(to, tail.first));
       if (to > tail.first) pages.push_back(tail);
       work_ += kWorkPerRow + std::ssize(pages);
       for_each(pages, [&](const Zone& page) { visit_page(page); });
