@@ -41,11 +41,13 @@ void Bindings::set_chain(ChainId chain, const Wanted& wanted, bool confirmed) {
   }
   // Only hear() may move one that stays, since it knows what came between.
   for (const Key& key : changed) {
-    if (Binding& binding = bindings_.at(key); binding.outcome.interface == 0) resolve(key, binding);
+    Binding& binding = bindings_.at(key);
+    if (binding.outcome.interface == 0) resolve(key, binding);
+    if (!binding.suspects.empty()) suspecting_.insert(key);
   }
-  for (auto& [key, binding] : bindings_) {
-    if (!changed.empty() && !binding.suspects.empty()) review_soon(binding);
-  }
+  if (changed.empty()) return;
+  std::erase_if(suspecting_, [this](const Key& key) { return bindings_.at(key).suspects.empty(); });
+  for (const Key& key : suspecting_) review_soon(bindings_.at(key));
 }
 
 // Its guests may do anything until it comes back.
@@ -57,6 +59,7 @@ void Bindings::remove_chain(ChainId chain) {
 // No name will lead the next key to an interface that has been renamed.
 void Bindings::forget(const Key& key) {
   const Binding binding = std::move(bindings_.extract(key).mapped());
+  suspecting_.erase(key);
   if (binding.outcome.interface != 0 && binding.last->name != key.name) left_names_.insert(key.name);
   is_unsaved_ = true;
 }
@@ -212,6 +215,7 @@ std::vector<Bindings::Change> Bindings::hear(const LinkNews& news) {
         binding.suspects, [&](int each) { return news.deleted.contains(each) && news.ran.contains(each); });
     follow(key, binding, news);
     resolve(key, binding, news);
+    if (!binding.suspects.empty()) suspecting_.insert(key);
     const bool has_moved = is_deleted || binding.outcome.interface != before.interface;
     const auto was_up_unmet = [&](const auto& each) {
       return each.second && !binding.met.contains(each.first);

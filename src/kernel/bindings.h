@@ -148,6 +148,7 @@ class Bindings {
   std::string boot_;
   std::map<Key, Binding> bindings_;
   std::map<Key, bool> unmarked_;      // With whether the interface is new.
+  std::set<Key> suspecting_;          // All that have suspects, and some that had.
   std::set<std::string> left_names_;  // Of forgotten keys whose interfaces had other names by then.
   std::set<ChainId> confirmed_;       // The chains of which it has had every key.
   std::optional<Result<std::vector<Link>>> links_;  // All that there are, until there is news of any.
@@ -157,6 +158,7 @@ class Bindings {
   Nanos look_again_at_ = kForever;
   bool is_unsaved_ = false;
   Nanos retry_at_ = kForever;  // After a write that failed.
+  Nanos next_save_at_ = kLongAgo;
   std::future<bool> saving_;
 };
 

@@ -15,6 +15,9 @@ namespace {
 constexpr uint32_t kBindingsFormat = 1;
 constexpr Nanos kBindingsRetry = 5 * kSecond;
 
+// Each save packs them all, so saves are this far apart for each binding. That is ten times its cost.
+constexpr Nanos kSaveGapForEach = 10 * kMicrosecond;
+
 std::string bytes_of_mac(const MacAddress& mac) { return {mac.begin(), mac.end()}; }
 
 MacAddress mac_of_bytes(std::string bytes) {
@@ -33,6 +36,7 @@ Bindings::Bindings(std::filesystem::path file, bool awaits_recall)
 Bindings::~Bindings() {
   if (saving_.valid()) is_unsaved_ |= !saving_.get();
   is_unsaved_ |= retry_at_ != kForever;
+  next_save_at_ = kLongAgo;
   save();
 }
 
@@ -114,6 +118,8 @@ void Bindings::save() {
     if (!saving_.get()) retry_at_ = io::monotonic_now() + kBindingsRetry;
   }
   if (file_.empty() || (!is_unsaved_ && io::monotonic_now() < retry_at_)) return;
+  if (io::monotonic_now() < next_save_at_) return;
+  next_save_at_ = io::monotonic_now() + std::ssize(bindings_) * kSaveGapForEach;
   is_unsaved_ = false;
   retry_at_ = kForever;
   saving_ = std::async(std::launch::async, [file = file_, bytes = pack(false).SerializeAsString()] {
