@@ -23,9 +23,9 @@ void place_homes(Plan& plan) {
   constexpr double kChainWeight = 20;
   const Workload& workload = plan.workload;
   const std::vector<double> rates =
-      workload.rates.empty()
-          ? chain_rates(workload.chains, workload.rate, workload.seed, workload.max_chain_rate)
-          : workload.rates;
+      !workload.rates.empty() ? workload.rates
+      : workload.even ? std::vector(workload.chains, workload.rate / static_cast<double>(workload.chains))
+                      : chain_rates(workload.chains, workload.rate, workload.seed, workload.max_chain_rate);
   const std::vector<size_t> turns = across_hosts(plan);
   using Load = std::pair<double, size_t>;  // The second is a place in `turns`.
   std::map<double, std::priority_queue<Load, std::vector<Load>, std::greater<>>> by_weight;
