@@ -22,7 +22,8 @@ Agent::Agent(Runtime& runtime, pb::NodeSpec self, Ways ways, AgentHooks hooks)
       hooks_(std::move(hooks)),
       life_(is_tap(self_.role()) ? runtime.random() | 1 : 0),
       uplink_(runtime, self_, std::move(ways), directory_,
-              {std::bind_front(&Agent::request, this), std::bind_front(&Agent::on_update, this)}) {
+              {std::bind_front(&Agent::request, this), std::bind_front(&Agent::on_update, this),
+               [this] { return saved_ && disk_; }}) {
   if (self_.role() != pb::NodeSpec::VERIFIER) return;
   runtime_.serve(kProbe, [](const std::string&, const Runtime::Reply& reply) { reply(std::string()); });
 }

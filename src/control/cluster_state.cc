@@ -26,6 +26,10 @@ constexpr char kExpulsion =
     'x';  // Then 's' for a server, 'n' for a node or 'm' for its moves, before the name.
 
 constexpr uint32_t kStoredFormat = 2;  // Earlier releases wrote 1, and refuse this.
+// While so many chains wait to be placed, the taps of a new one are woken only once it is. Each would
+// otherwise fetch and save it twice.
+constexpr size_t kManyUnplaced = 32;
+
 constexpr size_t kAnswersKept = 4096;
 constexpr uint32_t kTrailEntriesKept = 100'000;
 
@@ -320,6 +324,7 @@ void ClusterState::put(pb::ChainRecord record) {
   bool has_new_settings = true;
   if (chain(id) == nullptr) {
     append_chain(id);
+    concerns_taps = unplaced_.size() < kManyUnplaced;
   } else {
     const pb::ChainRecord& old = *chain(id);
     concerns_taps = old.changed_at() != record.changed_at() || record.retired() ||
@@ -327,6 +332,7 @@ void ClusterState::put(pb::ChainRecord record) {
                     old.chain().former_key() != record.chain().former_key();
     if (old.lost() && old.chain().vni() != 0) touch_all();
     if (concerns_taps) note_former_holders(old, record);
+    concerns_taps |= old.group() != record.group();
     touch(old, concerns_taps);
     unindex(old);
     has_new_settings = old.retired() != record.retired() ||
