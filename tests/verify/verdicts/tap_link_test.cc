@@ -175,6 +175,29 @@ TEST_F(LinkAlone, ATenantsQuestionDoesNotWaitBehindAnothersThousands) {
   EXPECT_TRUE(rig_.world().run_until([&] { return flood.answers == 5000; }, kSecond));
 }
 
+// After a new key every run of every quiet chain is fetched.
+TEST(TapLink, P27_AQuietChainsRunsAreFetchedManyAtATime) {
+  Rig rig({.rate = 10, .shares = {.dns = 1, .rtp = 0, .tcp = 0}});
+  Counter quiet("acme");
+  const auto link = std::make_shared<verify::TapLink>(rig.world().add("one:1"), 1, rig.tap(4).address(),
+                                                      [](auto&, bool) {});
+  link->subscribe(quiet.feed);
+  for (int round = 0; round < 8; ++round) {
+    link->sweep();
+    link->poll();
+    rig.run_traffic(250 * kMillisecond);
+  }
+  ASSERT_GT(quiet.packets, 0);
+  int pulls = 0;
+  rig.world().network().filter = [&](const sim::Packet& packet) {
+    pulls += packet.from == "one:1" ? 1 : 0;
+    return Nanos{0};
+  };
+  for (int nth = 0; nth < 2400; ++nth) link->ask(quiet.feed, {.log = quiet.feed.next.log});
+  ASSERT_TRUE(rig.world().run_until([&] { return quiet.answers == 2400; }, kSecond));
+  EXPECT_LT(pulls, 20);
+}
+
 // The exit can send 500 kbit/s. One tenant asks for far more runs than that carries.
 TEST_F(LinkAlone, V1105_ATenantsFetchesHoldBackNoNews) {
   constexpr Nanos kForAByte = 16 * kMicrosecond;
