@@ -11,7 +11,7 @@
 #   ALLOW=1   The firewall translates, with nat, normalize and reject.
 #   CARRIER=1 A second chain, of 400 pings a second, shares the tagger and the exit.
 #   TRAILER=1 Each round also has a turn with a keyed trailer on each packet, at the taps' points (trailer.bpf.cc).
-#   CLIENTS   Of ping, dns, udp_64, tcp_1, tcp_16, tcp_1g, tcp_2g and tcp_5g. Each runs for SECONDS_EACH.
+#   CLIENTS   Of ping, dns, udp_64, tcp_1, tcp_file (by sendfile), tcp_16, tcp_1g, tcp_2g and tcp_5g. Each runs for SECONDS_EACH.
 #             The first that is faster than 1 Gbit/s makes the rings grow.
 #   KEEP      An absolute path, under which each turn leaves its verdicts and its logs.
 # shellcheck disable=SC2016
@@ -83,6 +83,7 @@ tcp() {
 }
 
 client_tcp_1() { tcp; }
+client_tcp_file() { tcp --zerocopy; }
 client_tcp_16() { tcp --parallel 16; }
 client_tcp_1g() { tcp --bitrate 1G; }
 client_tcp_2g() { tcp --bitrate 2G; }
