@@ -43,21 +43,18 @@ class RingMemory {
   RingMemory(Program program, Shared& shared, Mappings mappings);
 
   void finish_change(Nanos now);
-  void map_bank(Nanos now);
-  void stay_small(const Error& error, Nanos now);
 
   Program program_;
   Shared& shared_;
   Mappings mappings_;
   Mapping large_;
-  std::vector<io::Descriptor> unmapped_;  // The banks that it still lacks.
   Ring ring_;
   uint64_t lap_position_ = 0;
   Nanos lap_time_ = kLongAgo;
   Nanos large_until_ = kLongAgo;
   Nanos next_try_ = kLongAgo;
   std::stop_source stop_;
-  std::future<Result<std::vector<io::Descriptor>>> change_;  // The banks that `large_` will have.
+  std::future<Result<Mapping>> change_;  // What `large_` will be.
 };
 
 }  // namespace cw::kernel
