@@ -15,6 +15,7 @@ It is CLEAN (deeds with no finding; no block of that time reads clean). Takes a 
 So when the link came back, its new packets paid for all that it had lost in the last 3 s and that had no name.
 
 **Fix.** The refused names of each half second go into a filter. An exit pays only if some filter may have it, and for none from before the first such.
+A hop with under 128 KiB for filters, as with a `memory_mib` under about 8, has none, and each exit pays as before. The smallest filters took a verifier with 2 MiB past that.
 
 | Tried, in simulated time at 15,000 packets/s with 8 to 32 MiB | Drops told |
 |---|---|

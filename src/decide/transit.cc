@@ -18,6 +18,14 @@ constexpr uint64_t kWasSpoilt = UINT8_MAX + 1;
 
 constexpr int kPeriodBits = 9;  // A refused name is kept with its time, to so many bits of milliseconds.
 
+// For the filter of a period's refused names. 0 if there is no room for the smallest.
+size_t words_a_period(const Transit::Rules& rules) {
+  constexpr size_t kFewestWords = 1 << 11;
+  const size_t periods = (rules.limit / kMillisecond >> kPeriodBits) + 2;
+  const size_t words = std::max(rules.most_inside, rules.filter_bytes / sizeof(uint64_t)) / periods;
+  return words < kFewestWords ? 0 : words;
+}
+
 }  // namespace
 
 // Rounded down. A count that lasted for weeks would find nothing overdue.
@@ -95,9 +103,8 @@ size_t Transit::enter(const Packets& packets, Time time, const Packets& former) 
 }
 
 void Transit::note_refused(std::span<const uint64_t> names) {
-  if (names.empty()) return;
-  const size_t periods = (rules_.limit / kMillisecond >> kPeriodBits) + 2;
-  const size_t words = std::max(rules_.most_inside, rules_.filter_bytes / sizeof(uint64_t)) / periods;
+  const size_t words = words_a_period(rules_);
+  if (names.empty() || words == 0) return;
   RecentNames& filter = refused_.try_emplace(last_by_ >> kPeriodBits, kForever, words).first->second;
   for (const uint64_t name : names) filter.add(name & kNameMask);
 }
@@ -105,6 +112,7 @@ void Transit::note_refused(std::span<const uint64_t> names) {
 // An exit pays for none from before the first period in which it may have been refused. Otherwise a dead link
 // that is back would pay with its new packets for those that it has lost.
 void Transit::pay_unnamed(const Packets& exits, const Packets& former) {
+  if (words_a_period(rules_) == 0) return take_unnamed(exits.names.size(), INT32_MIN);
   std::map<Millis, size_t> by_period;
   for (size_t index = 0; index < exits.names.size(); ++index) {
     const auto first = std::ranges::find_if(refused_, [&](const auto& period) {

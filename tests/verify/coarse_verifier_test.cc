@@ -243,7 +243,7 @@ TEST(CoarseTransit, TellsByNumberWhatItHadNoRoomToName) {
 }
 
 TEST(CoarseTransit, N8087_WhatPassesOnceALinkIsBackPaysForNoneThatItLost) {
-  decide::Transit transit({.limit = kSecond, .kept = kSecond, .most_inside = 30});
+  decide::Transit transit({.limit = kSecond, .kept = kSecond, .most_inside = 30, .filter_bytes = 1 << 20});
   std::vector<decide::Transit::Deeds> deeds;
   for (uint64_t step = 0; step < 500; ++step) {
     const Nanos now = static_cast<Nanos>(step) * 10 * kMillisecond;
@@ -261,9 +261,10 @@ TEST(CoarseTransit, N8087_WhatPassesOnceALinkIsBackPaysForNoneThatItLost) {
 TEST(CoarseTransit, WithTooLittleRoomItTellsNoMoreThanWasDroppedAndNoLater) {
   constexpr Nanos kStep = 10 * kMillisecond;
   int64_t told_in_all = 0;
-  for (uint64_t seed = 0; seed < 300; ++seed) {
+  for (uint64_t seed = 0; seed < 600; ++seed) {
     std::mt19937_64 random(seed);
-    decide::Transit transit({.limit = kSecond, .kept = kSecond, .most_inside = random() % 200});
+    decide::Transit transit(
+        {.limit = kSecond, .kept = kSecond, .most_inside = random() % 200, .filter_bytes = seed / 300 << 20});
     std::vector<decide::Transit::Deeds> deeds;
     std::map<Nanos, std::vector<uint64_t>> exits;
     const Nanos dropped_at = seed % 3 == 0 ? kForever : static_cast<Nanos>(random() % 300) * kStep;
