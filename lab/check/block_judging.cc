@@ -116,10 +116,13 @@ void ChainChecker::settle(Block& block) {
   }
 }
 
+bool ChainChecker::is_timely(const Verdict& verdict, Nanos read) {
+  return verdict.outcome != Outcome::kUnverifiable && read - verdict.last_time <= kTimely;
+}
+
 void ChainChecker::mark(const Block& block, bool right) {
   const auto& [verdict, read, connection, home, next_try] = block.reading;
-  const bool untimely =
-      !right || verdict.outcome == Outcome::kUnverifiable || read - verdict.last_time > kTimely;
+  const bool untimely = !right || !is_timely(verdict, read);
   const bool holds_all = block.members.size() + block.unseen == verdict.packets;
   for (Departure* packet : block.members) {
     packet->maybe_owned |= verdict.flow != kPoolFlow;
@@ -157,7 +160,12 @@ bool ChainChecker::judge(const Reading& reading, bool last_chance) {
   if (!last_chance && (verdict.packets < bounds.least_packets || verdict.policy_drops < bounds.least_blocked))
     return false;
   const bool right = objection(block_, bounds) == nullptr;
-  mark(block_, right && verdict.packets >= bounds.inside);  // Which packets it lacks is not known.
+  const bool is_whole = verdict.packets >= bounds.inside;
+  mark(block_, right && is_whole);  // Which packets it lacks is not known, so it counts by its number.
+  if (right && !is_whole && is_timely(verdict, reading.read) && measured_.has(verdict.last_time)) {
+    totals_.timely += verdict.packets;
+    tally_.add_timely(verdict.last_time - measured_.from, verdict.packets);
+  }
   if (!right || (vouches(verdict) && (bounds.spoiled > 0 || verdict.packets > block_.members.size())))
     misfits_.emplace(block_.members.empty() ? kLongAgo : block_.members.front()->latest, block_);
   return true;

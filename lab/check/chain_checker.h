@@ -104,6 +104,7 @@ class ChainChecker {
   static bool is_sure(const Block& block, const Departure& packet);
   static Bounds bounds_of(const Block& block);
   static const char* objection(const Block& block, const Bounds& bounds);
+  static bool is_timely(const Verdict& verdict, Nanos read);
   void mark(const Block& block, bool right);
   void settle_misfits(Nanos before);
   void settle(Block& block);

@@ -8,6 +8,8 @@
 #include <set>
 #include <unordered_map>
 
+#include "packet/tag_hash.h"
+
 namespace cw::lab {
 
 class ConnectionIds::Tags {
@@ -15,7 +17,7 @@ class ConnectionIds::Tags {
   explicit Tags(const Key& key) : first_(key), key_(key) { tables_.emplace_back(key); }
 
   uint64_t number_of(const Connection& connection) {
-    const uint64_t number = connection_id(connection) << 32 | first_.tag(connection);
+    const uint64_t number = connection_id(connection) << 32 | first_(connection);
     if (!following_) return number;
     const std::scoped_lock lock(mutex_);
     if (!seen_.emplace(number, connection).second) return number;
@@ -42,14 +44,14 @@ class ConnectionIds::Tags {
  private:
   // The connections by their tags under one key.
   struct Table {
-    explicit Table(const Key& key) : digester(key) {}
+    explicit Table(const Key& key) : tag_of(key) {}
 
-    packet::Digester digester;
+    packet::TagHash tag_of;
     std::unordered_multimap<Tag, uint64_t> numbers;
   };
 
   void enter(Table& table, uint64_t number, const Connection& connection) {
-    const Tag tag = table.digester.tag(connection);
+    const Tag tag = table.tag_of(connection);
     for (auto [other, end] = table.numbers.equal_range(tag); other != end; ++other) {
       kin_[number].insert(other->second);
       kin_[other->second].insert(number);
@@ -57,7 +59,7 @@ class ConnectionIds::Tags {
     table.numbers.emplace(tag, number);
   }
 
-  const packet::Digester first_;
+  const packet::TagHash first_;
   std::atomic<bool> following_ = false;
   std::mutex mutex_;  // Guards the rest.
   Key key_;

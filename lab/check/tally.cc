@@ -49,6 +49,8 @@ void Tally::add_packet(Nanos sent, bool in_time) {
   in_second(timely_by_second, sent) += in_time;
 }
 
+void Tally::add_timely(Nanos sent, uint64_t packets) { in_second(timely_by_second, sent) += packets; }
+
 void Tally::add_delay(Nanos block_end, Nanos delay, bool late) {
   verdict_delay.add(delay);
   late_verdicts += late;

@@ -63,6 +63,7 @@ struct Tally {
 
   // Times count from the start of the measured time.
   void add_packet(Nanos sent, bool in_time);
+  void add_timely(Nanos sent, uint64_t packets);  // That add_packet() has as not in time.
   void add_delay(Nanos block_end, Nanos delay, bool late);
   void add_behind(Nanos from, Nanos to);
 

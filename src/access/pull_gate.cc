@@ -112,6 +112,7 @@ Status PullGate::hold_to_own_chains(const pb::Identity& caller, Session& session
   std::erase_if(pull.release, [&](const tap::Release& release) { return is_anothers(release.key.chain); });
   std::erase_if(pull.reports, [&](const tap::TimingReport& report) { return is_anothers(report.chain); });
   std::erase_if(pull.limits, [&](const tap::PathLimits& limits) { return is_anothers(limits.chain); });
+  std::erase_if(pull.orders, [&](const tap::ShedOrder& order) { return is_anothers(order.chain); });
   // Every question must get an answer. No chain has the id 0, so the tap says that it has nothing.
   for (tap::Question& question : pull.questions) {
     if (is_anothers(question.key.chain)) question.key.chain = 0;

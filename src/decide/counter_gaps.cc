@@ -61,13 +61,27 @@ void Counter::add_exit_gap(const Gap& gap, Tick& tick) {
   exit_gaps_.add(gap, tick.now);
 }
 
+// It is a gap with no count at both ends, whichever end sheds, since the hop passes over the other's packets.
+void Counter::add_shed(const Gap& gap) {
+  shed_.add({gap.shed, gap.to, gap.cause});
+  extend(hiding_until_, gap.to + kShedSlack + kStallLimit);
+  unlogged_.add({.from = gap.from, .to = gap.to + kShedSlack});
+}
+
 ExitGaps::Reach Counter::gaps_of(const Copies& copies) const {
-  if (copies.mixed || copies.born > exit_gaps_.widest().until) return exit_gaps_.widest();
-  return exit_gaps_.of(hop_, copies.source, kind_ == Hop::kFunction ? kForever : copies.entries.back().hi,
-                       barred_);
+  ExitGaps::Reach reach =
+      copies.mixed || copies.born > exit_gaps_.widest().until
+          ? exit_gaps_.widest()
+          : exit_gaps_.of(hop_, copies.source, kind_ == Hop::kFunction ? kForever : copies.entries.back().hi,
+                          barred_);
+  if (shed_.empty()) return reach;
+  const ShedTimes::Spell& spell = copies.shared ? shed_.last() : last_shed(copies.names);
+  if (spell.until > kLongAgo) reach.cover({spell.until, spell.until, spell.cause});
+  return reach;
 }
 
 Counter::Excuse Counter::shadow_over(const Sighting& exit, uint8_t instance, const Tick& tick) const {
+  if (const ShedTimes::Spell* spell = shed_over(exit)) return {true, true, spell->cause};
   Excuse excuse;
   for (const Lane& lane : lanes_) {
     if (exit.lo > lane.shadow.until() || is_barred(barred_, lane.source(), instance) ||
@@ -152,7 +166,7 @@ void Counter::expect_any(Nanos until, Unlogged& above) {
 }
 
 bool Counter::may_pass_on(const Sighting& packet) const {
-  if (rules_.may_make()) return true;
+  if (rules_.may_make() || packet.lo <= shed_.last().until + shed_shadow() + kStallLimit) return true;
   const auto has = [&](uint64_t name) {
     return holds(name) || recall_.has(name) || held_.has(name) || expected_.has(name) ||
            expected_filter_.may_have(name, packet.lo) || forgotten_.may_have(name, packet.lo - kStallLimit);

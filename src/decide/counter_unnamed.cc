@@ -31,7 +31,7 @@ Counter::Abridgement Counter::take_entries(size_t most_copies, Tick& tick) {
     if (debt == taken.debts.end()) debt = taken.debts.insert(debt, {source, way, hi, hi});
     extend(debt->hi, hi);
     // One that may have left unlogged needs no exit.
-    if (owed == 0 || lo <= exit_gaps_.widest().unbounded_until) return;
+    if (owed == 0 || lo <= std::max(exit_gaps_.widest().unbounded_until, last_shed(names).until)) return;
     debt->lo = std::min(debt->lo, lo);
     debt->packets += owed;
     taken.classes.back().debt = debt - taken.debts.begin();
@@ -138,7 +138,7 @@ void Counter::expire_unnamed(Nanos bound, Tick& tick) {
     half.near_gap = since <= gaps.until;
     const bool is_echo = kind_ == Hop::kMirror;  // Its link's may be among the unnamed too.
     const bool is_owed =
-        rules_.owes(since, debt.hi) && since > gaps.unbounded_until && !(half.near_gap && rules_.recuts);
+        rules_.owes(since, debt.hi) && since > unbounded_until() && !(half.near_gap && rules_.recuts);
     if (tick.excuses != nullptr) tick.excuses->lose_unnamed(hop_, half.seen, debt.packets);
     uint32_t missing = is_owed ? debt.packets : 0;
     if (half.near_gap) missing -= tick.teller.pay_unnamed(half, missing);

@@ -17,6 +17,9 @@ namespace cw::decide {
 // packet is doubted and recalled as its hops would. But a stranger ends a shadow's vouching only from the
 // next sifting on.
 //
+// A gap of a shed share stops no sifting, since a packet that every point has logged is in no doubt. Those of
+// connections that were lately shed are recalled, as in a shadow.
+//
 // It numbers the taggers' packets from 1, and follows them down the chain in bands (sieve_follow.cc). Then it
 // takes out those that nothing has kept (sieve.cc).
 class Core::State::Sieve {
@@ -104,7 +107,8 @@ class Core::State::Sieve {
   uint32_t list_staying(std::span<const Stretch> stretches);
   void for_each_sifted(const Log& log, uint32_t end, const auto& visit) const;
   void put_out_doubts(Source tagger, const Log& log, Index first, uint32_t end, Output& out) const;
-  void for_each_maybe_twin(const Counter& counter, Nanos until, const Log& log, uint32_t end,
+  ShedShare lately_shed(int hop, const Counter& counter) const;
+  void for_each_maybe_twin(int hop, const Counter& counter, Nanos until, const Log& log, uint32_t end,
                            const auto& name_of, const auto& visit) const;
   void recall(Source source, const Log& log, uint32_t end);
   void recall_exits(Source source, const Log& log, uint32_t end);
@@ -115,7 +119,8 @@ class Core::State::Sieve {
   Nanos after_ = 0;        // No gap keeps a later packet from being vouched for.
   bool in_shadow_ = false;
   Nanos through_ = 0;
-  Nanos horizon_ = 0;  // It looks for copies up to this.
+  ShedShare shed_soon_;  // By the gaps up to then that have yet to be taken in.
+  Nanos horizon_ = 0;    // It looks for copies up to this.
 
   Index sent_ = 0;  // The end of the numbers.
   Index next_ = 0;

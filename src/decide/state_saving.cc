@@ -121,7 +121,9 @@ void Core::State::transfer(Archive& archive) {
     archive.number(gap.count);
     archive.number(gap.cause);
     gap.is_joining &= archive.format() > 4;
-    archive.flags(gap.forgot, gap.is_start, gap.is_joining);
+    bool has_shed = archive.format() > 4 && !gap.shed.empty();
+    archive.flags(gap.forgot, gap.is_start, gap.is_joining, has_shed);
+    if (has_shed) decide::transfer(archive, gap.shed);
     if (archive.format() > 2) archive.time(gap.listed);
     archive.require(logs.contains(gap.source));
     if (archive.reading() && archive.ok()) add(gap);

@@ -28,9 +28,9 @@ size_t words_a_period(const Transit::Rules& rules) {
 
 }  // namespace
 
-// Rounded down. A count that lasted for weeks would find nothing overdue.
+// Rounded down. A count that lasted for most of a day would find nothing overdue.
 Transit::Millis Transit::millis(Nanos time) const {
-  constexpr Nanos kFarthest = Nanos{INT32_MAX - 1} * kMillisecond;
+  constexpr Nanos kFarthest = Nanos{(1 << (kMillisBits - 1)) - 2} * kMillisecond;
   const Nanos since = std::clamp(time - epoch_, -kFarthest, kFarthest);
   return static_cast<Millis>(since / kMillisecond - (since % kMillisecond < 0 ? 1 : 0));
 }
@@ -56,39 +56,52 @@ uint64_t Transit::merged(uint64_t state, uint64_t other) const {
   return rules_.low_ttl || state == other ? std::max(state, other) : kAnyState;
 }
 
+void Transit::shed(const ShedShare& share, Nanos until) {
+  shed_until_.resize(kAnyLevel + 1, kLongAgo);
+  const auto extend = [&](int level) { shed_until_[level] = std::max(shed_until_[level], until); };
+  for (int level = 0; level < share.level; ++level) extend(level);
+  for (const uint32_t tag : share.named) extend(ShedShare::level_of(tag));
+  extend(kAnyLevel);
+}
+
 size_t Transit::enter(const Packets& packets, Time time, const Packets& former) {
   const std::span names = packets.names;
   assert(packets.states.empty() || packets.states.size() == names.size());
   assert(former.names.empty() || former.names.size() == names.size());
   assert(epoch_ > kLongAgo);
-  const size_t room = rules_.most_inside - std::min(inside_.size() + listed_copies_, rules_.most_inside);
+  size_t room = rules_.most_inside - std::min(inside_.size() + listed_copies_, rules_.most_inside);
   last_by_ = std::max(last_by_, millis(time.hi) + 1);
   const Millis since = millis(time.lo);
-  for (size_t index = 0; index < std::min(room, names.size()); ++index) {
+  const Nanos shed_by = packets.levels.empty() ? kForever : std::max(time.lo, time.hi - kShedSlack);
+  size_t index = 0;
+  for (; index < names.size() && room > 0; ++index) {
+    if (shed_until(packets.level(index)) >= shed_by) [[unlikely]]
+      continue;
+    --room;
     const uint64_t name = names[index];
-    Entry entry{since, last_by_, packets.state(index)};
+    Entry entry{since, last_by_, packets.level(index), packets.state(index)};
     if (const auto twin = former.names.empty() ? inside_.end() : inside_.find(former.names[index]);
         twin != inside_.end()) [[unlikely]] {
-      entry.since = std::min(since, twin->second.since);
+      entry.since = std::min<Millis>(since, twin->second.since);
       if (twin->second.state != former.state(index))
         entry.state = twin->second.state = merged(twin->second.state, former.state(index));
     }
     const auto [oldest, is_new] = inside_.try_emplace(name, entry);
     if (is_new) [[likely]]
       continue;
-    oldest->second.since = std::min(oldest->second.since, entry.since);
+    oldest->second.since = std::min<Millis>(oldest->second.since, entry.since);
+    if (oldest->second.level != entry.level) oldest->second.level = kAnyLevel;
     oldest->second.state = merged(oldest->second.state, entry.state);
     std::vector<Copies>& copies = copies_[name];
     if (copies.empty() || copies.back().by != entry.by) {
-      copies.push_back({entry.by, 0});
+      copies.push_back({last_by_, 0});
       ++listed_copies_;
     }
     ++copies.back().packets;
   }
-  if (names.size() <= room) return 0;
-  const size_t refused = names.size() - room;
+  const size_t refused = names.size() - index;
   if (rules_.may_drop) return refused;
-  for (auto first = names.begin() + room; first != names.end();) {
+  for (auto first = names.begin() + static_cast<ptrdiff_t>(index); first != names.end();) {
     const auto end =
         std::find_if(first, names.end(), [&](uint64_t name) { return (name ^ *first) >> kNoteAt != 0; });
     Unnamed& unnamed = unnamed_.try_emplace(*first >> kNoteAt, Unnamed{since}).first->second;
@@ -224,9 +237,17 @@ void Transit::leave(const Packets& packets, Time time, bool in_shadow, std::vect
   assert(entered.empty() || entered.size() == names.size());
   if (!unnamed_.empty()) pay_unnamed(packets, former);
   const size_t first_deeds = out.size();
-  const bool recalls = !rules_.may_send && (in_shadow || !recalled_.empty() || !packets.aliases.empty());
+  const Nanos shed_since = time.lo - kShedSlack - rules_.kept;  // Such a packet may still come out.
+  const bool was_any_shed = shed_until(kAnyLevel) >= shed_since;
+  const bool recalls =
+      !rules_.may_send && (in_shadow || was_any_shed || !recalled_.empty() || !packets.aliases.empty());
   const bool has_former = !former.names.empty();
   for (size_t index = 0; index < names.size(); ++index) {
+    const bool was_shed = was_any_shed && shed_until(packets.level(index)) >= shed_since;
+    if (was_shed && !packets.levels.empty() && shed_until(packets.level(index)) >= time.hi) [[unlikely]] {
+      if (!entered.empty()) entered[index] = kAnyState;
+      continue;
+    }
     if (recalls && index + kPrefetchedNames < names.size())
       recalled_.prefetch_for(names[index + kPrefetchedNames] & kNameMask);
     const uint64_t left = packets.state(index);
@@ -242,11 +263,11 @@ void Transit::leave(const Packets& packets, Time time, bool in_shadow, std::vect
     }
     if (!entered.empty())
       entered[index] = taken || recalled ? std::max(taken.value_or(0), recalled.value_or(0)) : kAnyState;
-    if (taken && recalls && (in_shadow || recalled)) {
+    if (taken && recalls && (in_shadow || was_shed || recalled)) {
       recall(names[index], *taken);
       if (!packets.aliases.empty() && packets.aliases[index] != 0) recall(packets.aliases[index], *taken);
     }
-    if (taken || recalled || rules_.may_send) [[likely]]
+    if (taken || recalled || was_shed || rules_.may_send) [[likely]]
       continue;
     const auto knows = [&](uint64_t name) {
       return inside_.contains(name) || recalled_.may_have(name & kNameMask);
@@ -278,14 +299,17 @@ void Transit::expire(Nanos now, std::vector<Deeds>& out) {
     auto& [name, entry] = each;
     while (entry.by < due) {
       if (rules_.may_drop || rules_.has_had_may_drop) recall(name, entry.state);
-      if (!rules_.may_drop) ++overdue[{entry.by, entry.since, name >> kNoteAt}];
+      if (!rules_.may_drop && nanos(entry.since) > shed_until(entry.level))
+        ++overdue[{Millis(entry.by), Millis(entry.since), name >> kNoteAt}];
       if (!take_copy(name, entry)) return true;
     }
     return false;
   });
   for (auto& [note, unnamed] : unnamed_) {
-    for (auto& entries = unnamed.entries; !entries.empty() && entries.front().by < due; entries.pop_front())
-      overdue[{entries.front().by, unnamed.since, note}] += entries.front().packets;
+    for (auto& entries = unnamed.entries; !entries.empty() && entries.front().by < due; entries.pop_front()) {
+      if (nanos(unnamed.since) > shed_until(kAnyLevel))
+        overdue[{entries.front().by, unnamed.since, note}] += entries.front().packets;
+    }
   }
   take_unnamed(0, 0);
   for (const auto& [key, packets] : overdue) {
@@ -299,7 +323,7 @@ std::vector<Transit::Deeds> Transit::owed_since(Nanos time) const {
   const Millis latest = millis(time);
   std::map<std::pair<Millis, Millis>, int64_t> by_time;
   for (const auto& [name, entry] : inside_) {
-    if (entry.since <= latest) ++by_time[{entry.since, entry.by}];
+    if (entry.since <= latest) ++by_time[{Millis(entry.since), Millis(entry.by)}];
   }
   for (const auto& [name, copies] : copies_) {
     const Millis since = inside_.at(name).since;

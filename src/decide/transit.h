@@ -9,6 +9,7 @@
 
 #include "base/health.h"
 #include "base/recent_names.h"
+#include "base/shed_share.h"
 #include "base/verdict.h"
 
 namespace cw::decide {
@@ -78,6 +79,8 @@ class Transit {
   static constexpr Health health_in(uint64_t condition) { return static_cast<Health>(condition >> 8 & 3); }
   static constexpr uint8_t ttl_in(uint64_t condition) { return UINT8_MAX - (condition & UINT8_MAX); }
 
+  static constexpr int kAnyLevel = ShedShare::kLevels;
+
   // Packets by one key. Each may have a state, which is the caller's but for its top four bits.
   struct Packets {
     uint64_t state(size_t index) const { return states.empty() ? 0 : states[index]; }
@@ -90,12 +93,20 @@ class Transit {
     // If set, it is asked about each exit that is extra. It gives the note to tell it with, or nothing to
     // excuse it.
     std::function<std::optional<uint8_t>(size_t index)> note_of_extra;
+    // Each one's ShedShare::level_of(), if that is the same at both ends. Otherwise any may have been shed.
+    std::span<const uint8_t> levels;
+
+    int level(size_t index) const { return levels.empty() ? kAnyLevel : levels[index]; }
   };
 
   explicit Transit(const Rules& rules) : rules_(rules), recalled_(rules.kept, rules.most_inside) {}
 
   // Call it before the entries that begin by `now`, and then the exits that end by then. Times must rise.
   void advance(Nanos now, std::vector<Deeds>& out);
+
+  // A tap at either end sheds that share until then. Call it as that begins. Those packets are passed over,
+  // and none is told of that may have met it. A named connection stands for all of its level.
+  void shed(const ShedShare& share, Nanos until);
 
   // Returns how many it had no room to name, whose exits the caller must excuse.
   // Their drops are told by number: each exit that may be one of them is taken for the oldest of its time,
@@ -132,6 +143,10 @@ class Transit {
 
  private:
   using Millis = int32_t;  // From `epoch_`.
+  static constexpr int kMillisBits = 27;
+
+  // An entry is passed over though its time reaches so far past a spell in which it is shed.
+  static constexpr Nanos kShedSlack = 300 * kMillisecond;
 
   struct ByName {
     size_t operator()(uint64_t name) const { return name & kNameMask; }
@@ -142,10 +157,12 @@ class Transit {
 
   // The oldest entry of a name.
   struct Entry {
-    Millis since;  // Some packet of that name has been inside from then on.
-    Millis by;
+    int64_t since : kMillisBits;  // Some packet of that name has been inside from then on.
+    int64_t by : kMillisBits;
+    int64_t level : 10;
     uint64_t state = 0;  // Of all that have entered since then.
   };
+  static_assert(sizeof(Entry) == 16);
 
   // Further entries of that name.
   struct Copies {
@@ -165,6 +182,7 @@ class Transit {
   std::optional<uint64_t> recalled_state(const Packets& packets, size_t index) const;
   std::optional<uint64_t> recalled_state(uint64_t name, uint64_t left) const;
   void take_unnamed(size_t exits, Millis period);
+  Nanos shed_until(int level) const { return shed_until_.empty() ? kLongAgo : shed_until_[level]; }
   Millis millis(Nanos time) const;
   Nanos nanos(Millis time) const { return epoch_ + time * kMillisecond; }
   bool take_copy(uint64_t name, Entry& entry);
@@ -178,6 +196,7 @@ class Transit {
   Table<std::vector<Copies>> copies_;  // Oldest first.
   size_t listed_copies_ = 0;
   std::map<uint8_t, Unnamed> unnamed_;  // By note. None is empty.
+  std::vector<Nanos> shed_until_;       // By level, up to kAnyLevel. Empty until some share is shed.
   RecentNames recalled_;
   size_t recalled_lately_ = 0;             // Since `expired_at_`.
   std::map<Millis, RecentNames> refused_;  // The names that had no room, by the period of their `by`.

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Nanos kJoinGap = kMillisecond;
 constexpr Nanos kJoinReach = 20 * kMillisecond;  // The most by which a lapse grows at either end.
+constexpr Nanos kLongestShed = 250 * kMillisecond;
 
 bool same_cause(const Lapse& a, const Lapse& b) {
   return a.kind == b.kind && a.side == b.side && a.port == b.port;
@@ -21,6 +22,7 @@ Lapse joined(Lapse lapse, const Lapse& other) {
   lapse.to = std::max(lapse.to, other.to);
   lapse.packets += other.packets;
   lapse.port = either(lapse.port, other.port);
+  lapse.add_shed(other);
   return lapse;
 }
 
@@ -31,7 +33,9 @@ Nanos length(const Lapse& lapse) { return lapse.to - lapse.from; }
 // Losses are joined only into a short lapse. The others count nothing, so those that touch say no more as
 // one.
 bool lie_close(const Lapse& a, const Lapse& b) {
+  if (a.shed != b.shed || a.key_print != b.key_print) return false;
   const Nanos both = length(joined(a, b));
+  if (a.kind == Lapse::Kind::kShed) return both <= kLongestShed;
   if (both > length(a) + length(b) + kJoinGap) return false;
   if (is_boundless(a) || is_mere_doubt(joined(a, b)) || (!a.port.empty() && a.packets + b.packets == 0))
     return true;
@@ -60,13 +64,16 @@ void LapseLog::add(Lapse lapse) {
   List& list = lists_[lapse.chain];
   if (const auto read = list.read_until.find({lapse.kind, lapse.side}); read != list.read_until.end())
     lapse.to = std::max(lapse.to, read->second + kMicrosecond);
+  // A program's come sooner than those of the records that it has left to the process.
+  if (Nanos& last = list.last_shed[static_cast<size_t>(lapse.side)]; lapse.kind == Lapse::Kind::kShed)
+    last = lapse.to = std::max(lapse.to, last + kMicrosecond);
   if (lapse.kind != Lapse::Kind::kStall && lapse.kind != Lapse::Kind::kSendFailed && !is_mere_doubt(lapse) &&
       lapse.kind != Lapse::Kind::kCongested && lapse.kind != Lapse::Kind::kElsewhere &&
       lapse.kind != Lapse::Kind::kMisaddressed) {
     Nanos& last = list.last_missed[static_cast<size_t>(lapse.side)];
     last = std::max(last, lapse.to);
   }
-  if (lapse.kind == Lapse::Kind::kUnlogged || is_boundless(lapse) ||
+  if (passed_unlogged(lapse) || is_boundless(lapse) ||
       (lapse.kind == Lapse::Kind::kDoubt && lapse.packets > 0)) {
     const Unlogged more{is_boundless(lapse) ? UINT32_MAX : lapse.packets, lapse.to};
     list.unlogged.add(more);

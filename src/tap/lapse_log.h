@@ -78,7 +78,8 @@ class LapseLog {
   struct List {
     std::vector<Numbered> lapses;                          // By rising number.
     uint64_t read = 0;                                     // The last number that any reader has had.
-    std::array<Nanos, 2> last_missed{kLongAgo, kLongAgo};  // By side.
+    std::array<Nanos, 2> last_missed{kLongAgo, kLongAgo};  // By side, as is the next.
+    std::array<Nanos, 2> last_shed{kLongAgo, kLongAgo};
     Unlogged unlogged;
     Unlogged unlogged_entries;
     std::map<std::pair<Lapse::Kind, Side>, Nanos> read_until;  // The last end that any reader has had.

@@ -80,6 +80,22 @@ struct PathLimits {
   bool operator==(const PathLimits&) const = default;
 };
 
+// Tells a tap what others shed of a chain. A packet that only some taps log is dear to decide.
+struct ShedOrder {
+  ChainId chain = 0;
+
+  // A tagger or an exit sheds what the witness at the other end of its only link does. That link is not
+  // judged for those connections anyway, so no finding is lost. No witness obeys, since it has another hop.
+  ShedShare share;
+  uint32_t key_print = 0;  // As in Lapse.
+
+  // The highest that a tap of the same machine has chosen for itself. A tap heeds it only while it has no
+  // time for the chain's tenant itself, and still logs an eighth of what it would.
+  uint16_t level = 0;
+
+  bool operator==(const ShedOrder&) const = default;
+};
+
 // How a reader has placed the tap's clock on its own. The tap hands it on to a chain's next reader, which
 // learns from those of all the chain's taps whether a clock stood still while nobody was reading.
 struct Placing {
@@ -110,6 +126,8 @@ struct Pull {
 
   // How long packets wait for the verifier's threads, in whole milliseconds. 0 if it runs on another machine.
   Nanos wait = 0;
+
+  std::vector<ShedOrder> orders;
 
   bool operator==(const Pull&) const = default;
 };

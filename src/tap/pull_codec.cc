@@ -12,8 +12,9 @@
 //
 //   pull       = u8 version, u64 session, var sequence, u8 kind, [key] unsubscribe,
 //                [position, var (settings version + 1), var tallying] subscribe, [position] release,
-//                [question], [report], [var chain, zig until, var rate] orders, [limits], var wait in ms,
-//                placing, [var chain step]?
+//                [question], [report], [limits], var wait in ms, placing, [var chain step]?,
+//                and if the kind has 128 added: [var chain, share] orders
+//   share      = var (an order's level, or a lapse's own), var level, [u32 named tag], u32 key print
 //   limits     = var chain, var harmful hold, var its max_delay, var longest datagram
 //                (microseconds and bytes; 0 if not known)
 //   placing    = var reader, and unless that is 0: zig time, zig offset, zig error,
@@ -29,7 +30,7 @@
 //   answer     = u8 version, u64 boot, zig now, ago through, u8 flags, zig wall offset?, ago woke?,
 //                u64 machine?, [lapse], [news], [evidence]
 //   lapse      = u8 (has port * 128 + kind * 2 + side), ago to, zig (to - from), var packets, var chain,
-//                port?
+//                port?, and if it is of a shed share: share
 //   evidence   = question, details, [u48 sum]
 //
 // A pull of kind 0 is a sweep, one of kind 1 has only questions, and one of kind 2 ends with the chains that
@@ -39,13 +40,14 @@
 // which the first answer of a session has. With bit 5 each news is followed by a `var`: how far short of
 // 1,600 bytes the longest datagram is that an inline tap's links take. The verifier gives the chain's least
 // to its taggers. With bit 3 each news is then followed by `[tally]`. A subscription asks for tallies with a
-// `tallying` of marks + 1 (+ 32 with accesses), and then var (most names * 2 + by the former key too).
+// `tallying` of marks + 1 (+ 32 with accesses, + 64 with levels), and then var (most names * 2 + by the
+// former key too).
 //
-//   tally      = u8 (1 evicted, 2 tied, 4 twice: by the former key too, 16 with accesses), var aliases, [var
-//   packets, ago first, ago last],
+//   tally      = u8 (1 evicted, 2 tied, 4 twice: by the former key too, 16 with accesses, 32 with levels),
+//   var aliases, [var packets, ago first, ago last],
 //                and unless evicted: name for each packet, alike until all are covered, u8 has aliases, u56
 //                alias for each packet?, [u56 header, u56 as on a routed link], ties?,
-//                u32 access for each packet?
+//                u32 access for each packet?, u8 level for each packet?
 //   name       = u56 digest, u8 marks
 //   alike      = var (packets * 16 + harmed * 8 + unentered * 4 + health), var (envelope xor the last one)
 //
@@ -77,6 +79,7 @@ constexpr uint8_t kVersion = 6;
 constexpr uint64_t kFollowsEnd = uint64_t{1} << 32;
 
 enum PullKind : uint8_t { kAllNews, kQuestionsOnly, kSomeNews };
+constexpr uint64_t kWithOrders = 128;
 enum AnswerFlag : uint8_t {
   kMore = 1 << 0,
   kHasWall = 1 << 1,
@@ -208,6 +211,24 @@ std::optional<Placing> read_placing(Reader& in) {
   return placing;
 }
 
+void write_share(Writer& out, const ShedShare& share, uint32_t key_print, uint16_t other_level) {
+  out.varint(other_level);
+  out.varint(share.level);
+  out.varint(share.named.size());
+  for (const Tag tag : share.named) out.fixed(tag, sizeof tag);
+  out.fixed(key_print, sizeof key_print);
+}
+
+void read_share(Reader& in, ShedShare& share, uint32_t& key_print, uint16_t& other_level) {
+  other_level = std::min<uint64_t>(in.varint(), ShedShare::kLevels);
+  const uint64_t level = in.varint();
+  const size_t named = in.count();
+  if (level > ShedShare::kLevels || named > ShedShare::kMostNamed) return in.fail();
+  share.raise(static_cast<int>(level));
+  for (size_t left = named; left > 0; --left) share.add(static_cast<Tag>(in.fixed(sizeof(Tag))));
+  key_print = in.fixed(sizeof key_print);
+}
+
 constexpr uint64_t kHasPort = 128;
 
 void write_lapse(Writer& out, const Lapse& lapse, Nanos now) {
@@ -219,18 +240,20 @@ void write_lapse(Writer& out, const Lapse& lapse, Nanos now) {
   out.varint(lapse.packets);
   out.varint(lapse.chain);
   if (!lapse.port.empty()) write_port_addresses(out, lapse.port);
+  if (lapse.kind == Lapse::Kind::kShed) write_share(out, lapse.shed, lapse.key_print, lapse.own_level);
 }
 
 Lapse read_lapse(Reader& in, Nanos now) {
   const uint64_t cause = in.fixed(1);
   Lapse lapse{.kind = static_cast<Lapse::Kind>((cause & ~kHasPort) >> 1),
               .side = static_cast<Side>(cause & 1)};
-  if (lapse.kind > Lapse::Kind::kMisaddressed) in.fail();
+  if (lapse.kind > Lapse::Kind::kShed) in.fail();
   lapse.to = read_time(in, now);
   lapse.from = read_time(in, lapse.to);
   lapse.packets = in.varint();
   lapse.chain = in.varint();
   if ((cause & kHasPort) != 0) lapse.port = read_port_addresses(in);
+  if (lapse.kind == Lapse::Kind::kShed) read_share(in, lapse.shed, lapse.key_print, lapse.own_level);
   return lapse;
 }
 
@@ -351,13 +374,15 @@ std::string encode(const Pull& pull) {
   out.fixed(pull.session, sizeof(pull.session));
   out.varint(pull.sequence);
   const PullKind kind = pull.questions_only ? kQuestionsOnly : pull.only.empty() ? kAllNews : kSomeNews;
-  out.fixed(kind, 1);
+  out.fixed(kind + (pull.orders.empty() ? 0 : kWithOrders), 1);
   write_list(out, pull.unsubscribe, [&](LogKey key) { write_key(out, key); });
   write_list(out, pull.subscribe, [&](const Subscribe& position) {
     write_position(out, position);
     out.varint(position.settings_version + 1U);
     const std::optional<Tallying>& tallying = position.tallying;
-    out.varint(tallying ? tallying->marks + 1 + (tallying->accesses ? kWithAccesses : 0) : 0);
+    out.varint(tallying ? tallying->marks + 1 + (tallying->accesses ? kWithAccesses : 0) +
+                              (tallying->levels ? 2 * kWithAccesses : 0)
+                        : 0);
     if (tallying) out.varint(uint64_t{tallying->most} * 2 + (tallying->formers ? 1 : 0));
   });
   write_list(out, pull.release, [&](const Release& position) { write_position(out, position); });
@@ -373,6 +398,11 @@ std::string encode(const Pull& pull) {
   ChainId last = 0;
   if (kind == kSomeNews)
     write_list(out, pull.only, [&](ChainId id) { out.varint(id - std::exchange(last, id)); });
+  if (pull.orders.empty()) return bytes;
+  write_list(out, pull.orders, [&](const ShedOrder& order) {
+    out.varint(order.chain);
+    write_share(out, order.share, order.key_print, order.level);
+  });
   return bytes;
 }
 
@@ -383,17 +413,19 @@ Result<Pull> decode_pull(std::string_view bytes) {
   size_t room = kMostInPull;
   pull.session = in.fixed(sizeof(pull.session));
   pull.sequence = in.varint();
-  const uint64_t kind = in.fixed(1);
+  const uint64_t flagged_kind = in.fixed(1);
+  const uint64_t kind = flagged_kind % kWithOrders;
   pull.questions_only = kind == kQuestionsOnly;
   pull.unsubscribe = read_list(in, room, [&] { return read_key(in); });
   pull.subscribe = read_list(in, room, [&] {
     auto position = read_position<Subscribe>(in);
     position.settings_version = in.varint() - 1;
     const uint64_t tallying = in.varint();
-    if (tallying > 2 * kWithAccesses) in.fail();
+    if (tallying > 4 * kWithAccesses) in.fail();
     if (const uint64_t most = tallying != 0 ? in.varint() : 0; tallying != 0)
       position.tallying = {static_cast<Marks>((tallying - 1) % kWithAccesses),
-                           static_cast<uint32_t>(most / 2), most % 2 == 1, tallying > kWithAccesses};
+                           static_cast<uint32_t>(most / 2), most % 2 == 1,
+                           ((tallying - 1) & kWithAccesses) != 0, tallying > 2 * kWithAccesses};
     if (tallying != 0 && position.tallying->most == 0) in.fail();
     return position;
   });
@@ -408,6 +440,13 @@ Result<Pull> decode_pull(std::string_view bytes) {
   pull.placing = read_placing(in);
   ChainId last = 0;
   if (kind == kSomeNews) pull.only = read_list(in, room, [&] { return last += in.varint(); });
+  if (flagged_kind >= kWithOrders) {
+    pull.orders = read_list(in, room, [&] {
+      ShedOrder order{static_cast<ChainId>(in.varint())};
+      read_share(in, order.share, order.key_print, order.level);
+      return order;
+    });
+  }
   if (kind > kSomeNews || (kind == kSomeNews && pull.only.empty()) || !std::ranges::is_sorted(pull.only))
     in.fail();
   if (!in.ok()) return fail(Code::kInvalid, "malformed pull");

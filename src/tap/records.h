@@ -4,6 +4,8 @@
 #include <vector>
 
 #include "base/connection.h"
+#include "base/edition.h"
+#include "base/shed_share.h"
 #include "base/verdict.h"
 #include "packet/sighting.h"
 #include "tap/marked.h"
@@ -217,6 +219,9 @@ struct Detail {
   bool operator==(const Detail&) const = default;
 };
 
+// The taps of an older chain shed it whole, and its tags are not by a packet::TagHash.
+inline constexpr Edition kSheddingEdition = 6;
+
 // A time in which a tap itself lost, missed or held packets. `packets` is a proven upper bound.
 struct Lapse {
   enum class Kind : uint8_t {
@@ -233,6 +238,7 @@ struct Lapse {
     kUnchecked,     // A witness cannot judge what left its function, so `packets` that entered may seem lost.
     kElsewhere,     // Edition 5: a frame was sent to another than its next stage, or to many.
     kMisaddressed,  // A tagger left out `packets` that were for nobody (tap/receivers.h). It excuses nothing.
+    kShed,  // As kUnlogged, and all of those were of the connections in `shed`. From kSheddingEdition.
   };
 
   Kind kind = Kind::kOverflow;
@@ -247,8 +253,23 @@ struct Lapse {
   // frame.
   PortAddresses port;
 
+  // Only with kShed. The tags are by the key that has this print.
+  ShedShare shed;
+  uint32_t key_print = 0;
+  uint16_t own_level = 0;  // What the tap would shed with no ShedOrder. It is no evidence.
+
+  // Takes in what the other is about, which is of the same kind.
+  void add_shed(const Lapse& other) {
+    shed.add(other.key_print == key_print ? other.shed : ShedShare::all());
+    own_level = std::max(own_level, other.own_level);
+  }
+
   bool operator==(const Lapse&) const = default;
 };
+
+constexpr bool passed_unlogged(const Lapse& lapse) {
+  return lapse.kind == Lapse::Kind::kUnlogged || lapse.kind == Lapse::Kind::kShed;
+}
 
 // No block of its time can be vouched for, even one whose packets are all in the logs.
 constexpr bool spoils_its_time(const Lapse& lapse) {

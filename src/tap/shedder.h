@@ -1,19 +1,19 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/time.h"
 #include "base/verdict.h"
 
 namespace cw::tap {
 
-// Chooses the chains that go unwatched while a tap has more packets than time. One missing packet spoils a
-// block, so it sheds whole chains for seconds, and those of the busiest tenant first. A tenant that is under
-// half as busy is spared. So is one that sends no more than usual, if the busiest does, and one that there
-// seemed to be time for.
+// Chooses how much of each chain goes unwatched while a tap has more packets than time. It takes from the
+// busiest tenant first, and from that one's largest chains. A tenant that is under half as busy
+// is spared. So is one that sends no more than usual, if the busiest does, and one that there seemed to be
+// time for.
 //
 // Only a backlog that keeps growing is overload. One that a pause or a failover left is worked off whole.
 //
@@ -21,11 +21,11 @@ namespace cw::tap {
 // verifier that has the same cores. It never begins to shed for a verifier's sake: that one can count a chain
 // instead.
 //
-// It reads no clock. journal/shedding.md has the reasons for its figures.
+// It reads no clock. journal/shedding-shares.md has the reasons for its figures.
 class Shedder {
  public:
   static constexpr Nanos kLookEvery = 200 * kMillisecond;
-  static constexpr Nanos kShortestSpan = 2 * kSecond;
+  static constexpr Nanos kShortestSpan = 2 * kSecond;  // From any change to the next that takes packets back.
   // Packets a second. A node that cannot watch so few is short of something else than time for packets.
   static constexpr double kLeastRate = 20'000;
 
@@ -38,6 +38,14 @@ class Shedder {
     Nanos counted_through = 0;
     Nanos lag = 0;    // How long its packets wait for this node.
     double fill = 0;  // Of the queue in which they wait.
+    double kept = 1;  // The part of them that it logs at present.
+  };
+
+  // The most of a chain's packets that may be logged. If it is 0, there is no time even to pass over them.
+  struct Part {
+    ChainId chain = 0;
+    double kept = 1;
+    double rate = 0;  // Of all of them.
   };
 
   // A cut leaves so much of what the node seemed able to watch. A node whose queue is short must look `haste`
@@ -46,14 +54,13 @@ class Shedder {
 
   bool is_due(Nanos now) const { return now >= looked_at_ + kLookEvery / haste(); }
 
-  // How long the watched chains' packets wait for a verifier on this machine.
+  // How long the watched packets wait for a verifier on this machine.
   void hear_verifier(Nanos wait, Nanos now);
 
-  // Call it when it is due. A chain that is left out is forgotten.
-  void look(Nanos now, std::span<const Load> loads);
+  // Call it when it is due. A chain that is left out is forgotten. Returns the parts that are new.
+  std::vector<Part> look(Nanos now, std::span<const Load> loads);
 
-  const std::set<ChainId>& shed() const { return shed_; }
-  double rate(ChainId chain) const { return chains_.contains(chain) ? chains_.at(chain).rate : 0; }
+  const std::map<ChainId, double>& shed() const { return shed_; }  // The parts that are under 1.
 
  private:
   struct Chain {
@@ -61,14 +68,18 @@ class Shedder {
     double rate = 0;
     double usual = 0;  // Its mean before the node's present trouble.
     Nanos seen_at = 0;
-    Nanos shed_at = kLongAgo;
-    Nanos unwatched_at = kLongAgo;  // The last look that found it so.
-    Nanos watched_at = kLongAgo;
+    Nanos whole_at = kLongAgo;   // The last look that found all of it watched,
+    Nanos unread_at = kLongAgo;  // and none of it read.
+
+    // Of the last time that none was.
+    Nanos unread_since = kLongAgo;
+    Nanos unread_for = 0;
+    double unread_rate = 0;
   };
 
-  // Of the watched chains, weighted by their rates.
+  // Of the chains that are read, weighted by their rates.
   struct Strain {
-    double rate = 0;
+    double rate = 0;  // That is watched.
     Nanos lag = 0;
     Nanos lost = 0;  // The ground since the last look. Missed packets count as their share of that time.
     bool overflows = false;
@@ -76,23 +87,28 @@ class Shedder {
   };
 
   int haste() const;
-  bool is_watched(const Chain& chain) const;
+  double part_of(const Chain& chain) const;
+  double watched_of(const Chain& chain) const { return chain.rate * chain.load.kept; }
+  void set_part(const Chain& chain, double part);
   void forget_unseen(Nanos now);
   Strain measure(Nanos now, std::span<const Load> loads);
   void settle(Nanos lag, Nanos now);
   bool starves_verifier(Nanos wait, Nanos now);
   void cut(double watched, double able, Nanos now);
-  void admit(double watched, Nanos now);
+  void stop_reading_one(Nanos now);
+  void admit(Nanos now);
 
   double kept_;
   int haste_;
   std::map<ChainId, Chain> chains_;
-  std::set<ChainId> shed_;
+  std::map<ChainId, double> shed_;
+  std::vector<Part> news_;
   double room_ = 0;    // Packets a second, while any chain is shed.
   double cut_to_ = 0;  // The room at the last cut.
   double able_ = 0;    // What the node could watch at its last one.
   double fill_ = 0;
   Nanos looked_at_ = kLongAgo;
+  Nanos changed_at_ = kLongAgo;
   Nanos cut_at_ = kLongAgo;
   Nanos settled_at_ = kLongAgo;  // Until then the backlog of the last cut hides what that has gained.
   Nanos losing_since_ = 0;       // Since then it has been behind, and has lost `lost_`.

@@ -12,7 +12,14 @@ namespace {
 constexpr Nanos kOldestTally = Nanos{1} << 57;
 constexpr Nanos kNewestTally = 60 * kSecond;  // A tap goes on logging while it answers.
 
-enum TallyFlag : uint8_t { kIsEvicted = 1, kIsTied = 2, kHasFormer = 4, kIsMarked = 8, kHasAccesses = 16 };
+enum TallyFlag : uint8_t {
+  kIsEvicted = 1,
+  kIsTied = 2,
+  kHasFormer = 4,
+  kIsMarked = 8,
+  kHasAccesses = 16,
+  kHasLevels = 32
+};
 
 // Of a Tally or its Former.
 void write_packets(Writer& out, const auto& tally) {
@@ -104,6 +111,7 @@ Tally Tally::of(Run run, const PackedPackets& packets, Tallying wanted) {
   if (wanted.formers) tally.former = former_of(run, packets);
   for (const RoutedHeader& header : run.routed) tally.routed.push_back({header.plain, header.routed});
   tally.names.resize(packets.size());
+  tally.levels.resize(wanted.levels ? packets.size() : 0);
   Stretch open{0, packets.first_time(), packets.first_time()};
   for (size_t index = 0; index < packets.size(); ++index) {
     const Sighting packet = packets.sighting(index);
@@ -112,6 +120,7 @@ Tally Tally::of(Run run, const PackedPackets& packets, Tallying wanted) {
     ++open.packets;
     open.last = packet.time;
     tally.names[index] = packet.digest | (packet.envelope >> Steering::kMarksAt & wanted.marks) << kMarksAt;
+    if (wanted.levels) tally.levels[index] = ShedShare::level_of(packet.tag);
     alike_of(run, packet, packet.envelope).add_to(tally.envelopes);
   }
   tally.stretches.push_back(open);
@@ -124,7 +133,7 @@ Tally Tally::of(Run run, const PackedPackets& packets, Tallying wanted) {
 void write_tally(Writer& out, const Tally& tally, Nanos now) {
   out.fixed((tally.is_evicted() ? kIsEvicted : 0) | (tally.ties.empty() ? 0 : kIsTied) |
                 (tally.former.names.empty() ? 0 : kHasFormer) | (tally.marked.empty() ? 0 : kIsMarked) |
-                (tally.accesses.empty() ? 0 : kHasAccesses),
+                (tally.accesses.empty() ? 0 : kHasAccesses) | (tally.levels.empty() ? 0 : kHasLevels),
             1);
   out.varint(tally.aliases);
   out.varint(tally.stretches.size());
@@ -138,6 +147,7 @@ void write_tally(Writer& out, const Tally& tally, Nanos now) {
   if (!tally.former.names.empty()) write_packets(out, tally.former);
   if (!tally.ties.empty()) tally.ties.write(out);
   for (const uint32_t access : tally.accesses) out.fixed(access, sizeof access);
+  if (!tally.levels.empty()) out.raw(tally.levels.data(), tally.levels.size());
 }
 
 Tally read_tally(Reader& in, Nanos now) {
@@ -160,7 +170,7 @@ Tally read_tally(Reader& in, Nanos now) {
   }
   if (tally.stretches.empty() ||
       (flags == kIsEvicted ? tally.stretches.size() > 1
-                           : (flags & ~(kIsTied | kHasFormer | kHasAccesses)) != 0))
+                           : (flags & ~(kIsTied | kHasFormer | kHasAccesses | kHasLevels)) != 0))
     in.fail();
   if (in.ok() && (head & kIsMarked) != 0) tally.marked = read_marked(in, tally.stretches.back().last);
   for (const Marked& frame : tally.marked) {
@@ -172,6 +182,8 @@ Tally read_tally(Reader& in, Nanos now) {
   if ((flags & kIsTied) != 0) tally.ties = Ties::read(in, packets, kMaxListed);
   if ((flags & kHasAccesses) != 0 && in.ok()) tally.accesses.resize(packets);
   for (uint32_t& access : tally.accesses) access = static_cast<uint32_t>(in.fixed(sizeof access));
+  if ((flags & kHasLevels) != 0 && in.ok()) tally.levels.resize(packets);
+  if (!tally.levels.empty()) in.raw(tally.levels.data(), tally.levels.size());
   return tally;
 }
 

@@ -15,7 +15,8 @@ struct Tallying {
   Marks marks = 0;             // Those of each packet's (tap/steering.h) that it needs.
   uint32_t most = UINT32_MAX;  // Names in one answer, but for the run that passes it.
   bool formers = false;        // Also by the key before, where the tap has that.
-  bool accesses = false;       // From edition 6.
+  bool accesses = false;       // These two are from edition 6.
+  bool levels = false;
 
   bool operator==(const Tallying&) const = default;
 };
@@ -84,6 +85,7 @@ struct Tally {
   Ties ties;
   std::vector<Marked> marked;      // As in the run.
   std::vector<uint32_t> accesses;  // If they are wanted: each packet's Access::print().
+  std::vector<uint8_t> levels;     // Likewise, the ShedShare::level_of() its tag.
   Former former;                   // Empty unless it is wanted, and the tap has it for every packet.
 
   bool operator==(const Tally&) const = default;

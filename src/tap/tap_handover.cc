@@ -52,6 +52,7 @@ std::map<LogKey, std::vector<SavedLog>> logs_in(PullAnswer& saved) {
 }  // namespace
 
 std::string Tap::save_logs(const std::set<ChainId>& chains, Nanos now) {
+  tell_shed();
   PullAnswer saved{.boot = logs_.boot(), .now = now};
   LapseLog::Position lapses;
   std::string bytes;

@@ -76,9 +76,12 @@ decide::Transit::Packets EnvelopeRule::read(const Tallied& packets, std::span<co
     ++index;
   }
   for (const uint32_t piece : packets.pieces) room.states[piece] |= Transit::kPiece;
-  return {room.names, room.states,
+  return {room.names,
+          room.states,
           [this, routed](uint64_t entered, uint64_t left) { return allows(entered, left, routed); },
-          room.aliases};
+          room.aliases,
+          {},
+          keeps_levels_ ? std::span(packets.levels) : std::span<const uint8_t>()};
 }
 
 uint8_t EnvelopeRule::ttl_in(uint64_t state) const {

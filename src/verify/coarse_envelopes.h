@@ -21,6 +21,7 @@ struct Tallied {
   std::vector<tap::Tally::Alike> envelopes;
   std::vector<uint64_t> aliases;  // As in decide::Transit. Only an exit's count.
   std::vector<uint32_t> pieces;   // The places of those that are only a piece of a packet, and not the last.
+  std::vector<uint8_t> levels;    // As in decide::Transit.
 };
 
 // What one hop must keep of a packet besides its digest, in the terms of a decide::Transit. The bits that it
@@ -45,11 +46,15 @@ class EnvelopeRule {
 
   uint8_t ttl_in(uint64_t state) const;
 
+  // A function that changes or answers packets may let out another connection than went in.
+  void forget_levels() { keeps_levels_ = false; }
+
  private:
   // Whether an honest hop may take a packet from the one state to the other.
   bool allows(uint64_t entered, uint64_t left, std::span<const tap::RoutedHeader> routed) const;
 
   bool is_function_;
+  bool keeps_levels_ = true;
   decide::Rules rules_;
   std::vector<decide::Source> unmarked_;
   Envelope in_name_ = 0;

@@ -33,8 +33,9 @@ CoarseReader::CoarseReader(Runtime& runtime, const recover::Span& span, ChainFee
   }
   if (options_.path_ends < kForever) verifier_.end_path(options_.path_ends);
   feeds_.subscribe(*this, span, list.checkpoint(), list.mark(), false, began_, [this](size_t point) {
-    return tap::Tallying{verifier_.marks_of(point), static_cast<uint32_t>(most_waiting_),
-                         verifier_.wants_formers(), verifier_.wants_accesses(point)};
+    tap::Tallying wanted = verifier_.wanted(point);
+    wanted.most = most_waiting_;
+    return wanted;
   });
 }
 

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/stages.h"
+#include "tap/namer.h"
 #include "tap/witness.h"
 
 namespace cw::verify {
@@ -63,8 +64,14 @@ CoarseVerifier::CoarseVerifier(const recover::Span& span, const Checkpoint& save
   add_hops(span, bytes, filter_bytes);
   missing_ = MissingPackets(hops_.size(), kHoldsOfADetour * hold_);
   const Marks marks = steering_ ? steering_->marks_in(~Envelope{0}) : 0;
+  const bool may_shed = std::ranges::any_of(
+      layout_.sources(), [&](const Layout::Source& each) { return gaps_.is_in_kernel(each.id.point); });
+  if (may_shed && !keys_.are_several() && stated_edition(span.chain().edition()) >= tap::kSheddingEdition)
+    key_print_ = tap::Namer::key_print_of(packet::Digester(*Key::from_bytes(span.chain().key())));
   for (const Layout::Source& listed : layout_.sources()) {
-    Source& source = sources_.emplace_back(Source{.id = listed.id, .wanted = {marks}});
+    Source& source = sources_.emplace_back(
+        Source{.id = listed.id,
+               .wanted = {.marks = marks, .formers = keys_.are_several(), .levels = key_print_.has_value()}});
     if (const recover::Place::Point* point = saved.place.find(source.id))
       source.cores_log = point->last_log();
     if (const auto& joined = span.stays(source.id).front().joined)
@@ -99,6 +106,7 @@ void CoarseVerifier::add_hops(const recover::Span& span, size_t bytes, size_t fi
             .rewrites = count(&decide::Rules::rewrites) > 0,
             .has_other_permissions = drops % shapes.size() + sends % shapes.size() > 0,
             .low_ttl = static_cast<uint8_t>(1 + kMostRouters * later)});
+    if (hop.rewrites || count(&decide::Rules::may_answer) > 0) hop.envelopes.forget_levels();
     Transit::Rules rules{hold_ + kWidestTime,    hop.kept,    drops == shapes.size(),
                          sends == shapes.size(), most_inside, drops > 0};
     rules.filter_bytes = filter_bytes / shape_.size();
@@ -138,6 +146,14 @@ void CoarseVerifier::add_unlogged(const Source& source, Time time, uint64_t pack
   if (source.id.point % 2 == 0) marked_.add_unlogged({time.lo, time.hi}, packets);
   for_each_hop(source, kBefore, [&](Hop& hop) { excuse_exits(hop, time, packets); });
   for_each_hop(source, kAfter, [&](Hop& hop) { excuse_entries(hop, time, packets); });
+}
+
+// A share by another key says nothing, so only its count holds.
+void CoarseVerifier::add_shed(Source& source, const tap::Lapse& lapse, Time time) {
+  if (lapse.key_print != key_print_ || lapse.shed.is_all()) return add_unlogged(source, time, lapse.packets);
+  if (source.id.point % 2 == 0) marked_.add_unlogged({time.lo, time.hi}, lapse.packets);
+  marked_.add_hidden({time.lo, time.hi}, recover::Troubles::kAny);
+  source.sheds.emplace(time.lo, std::pair(lapse.shed, time.hi + kSidesSkew));
 }
 
 // The tap may have missed, lost, held or misdated any number.
@@ -222,6 +238,7 @@ std::shared_ptr<CoarseVerifier::Inner> CoarseVerifier::inner_of(
     uint64_t name = each.name;
     if (each.is_piece) inner->named.packets.pieces.push_back(inner->places.size());
     inner->places.push_back(place);
+    if (!own.levels.empty()) inner->named.packets.levels.push_back(own.levels[place]);
     // A tie says what a packet was, whatever its id.
     const auto alias_in = [&](const Tallied& packets) {
       return each.name == own.names[place] && !packets.aliases.empty() ? packets.aliases[place] : 0;
@@ -289,6 +306,9 @@ void CoarseVerifier::add(size_t index, tap::Tally tally, Nanos offset, Nanos err
     if (!tally.accesses.empty())
       stretch.accesses.assign(tally.accesses.begin() + first,
                               tally.accesses.begin() + first + listed.packets);
+    if (!tally.levels.empty())
+      stretch.own.packets.levels.assign(tally.levels.begin() + first,
+                                        tally.levels.begin() + first + listed.packets);
     const auto part_of = [&](std::span<const Digest> all) {
       return all.empty() ? std::vector<uint64_t>()
                          : std::vector(all.begin() + first, all.begin() + first + listed.packets);
@@ -347,6 +367,8 @@ void CoarseVerifier::add(size_t index, const tap::Lapse& lapse, Nanos offset, Na
       [[fallthrough]];
     case kDoubt:
       return add_unlogged(source, time, lapse.packets);
+    case kShed:
+      return add_shed(source, lapse, time);
     case kRemoved:
       if (source.id.point == 0) return end_entries(time.lo);
       [[fallthrough]];

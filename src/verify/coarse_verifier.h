@@ -38,9 +38,7 @@ class CoarseVerifier {
   // Whether it can know what has been told from that checkpoint, so as not to tell it again.
   static bool can_follow(const recover::Span& span, const Checkpoint& saved);
 
-  Marks marks_of(size_t index) const { return sources_[index].wanted.marks; }
-  bool wants_accesses(size_t index) const { return sources_[index].wanted.accesses; }
-  bool wants_formers() const { return keys_.are_several(); }
+  tap::Tallying wanted(size_t index) const { return sources_[index].wanted; }  // With no limit.
 
   void start(size_t index, const tap::LogStart& start, Nanos offset, Nanos error);
   void add(size_t index, tap::Tally tally, Nanos offset, Nanos error);
@@ -137,6 +135,7 @@ class CoarseVerifier {
     Time stall{kLongAgo, kLongAgo};
     std::deque<Position> positions;  // The first has been reported.
     std::deque<Stretch> waiting;
+    std::multimap<Nanos, std::pair<ShedShare, Nanos>> sheds;  // Yet to begin: from when, what and until when.
     size_t entered = 0;  // So many of those have entered the hops below, and have yet to leave the one above.
     size_t names_waiting = 0;
     std::map<int64_t, int64_t> packets_by_second;
@@ -200,6 +199,7 @@ class CoarseVerifier {
   void excuse_exits(Hop& hop, Time time, uint64_t packets);
   void excuse_entries(Hop& hop, Time time, uint64_t packets);
   void add_unlogged(const Source& source, Time time, uint64_t packets);
+  void add_shed(Source& source, const tap::Lapse& lapse, Time time);
   void add_gap(const Source& source, Time time);
   void add_gap(Hop& hop, Time time);
   void end_entries(Nanos time);
@@ -239,6 +239,7 @@ class CoarseVerifier {
   Layout layout_;
   std::unique_ptr<const tap::Steering> steering_;
   CoarseKeys keys_;
+  std::optional<uint32_t> key_print_;  // If tallies have their levels, and all by one key.
   recover::Grants grants_;
   recover::MarkedFrames marked_;
   recover::ExitCopies exit_copies_;

@@ -11,6 +11,15 @@ size_t CoarseVerifier::step() {
   change_keys();
   now_ += kCountEvery;
   exit_copies_.advance(now_);
+  for (Source& source : sources_) {
+    for (; !source.sheds.empty() && source.sheds.begin()->first <= now_;
+         source.sheds.erase(source.sheds.begin())) {
+      const auto& spell = source.sheds.begin()->second;
+      for_each_hop(source, kBoth, [&](Hop& hop) {
+        if (hop.transit) hop.transit->shed(spell.first, spell.second);
+      });
+    }
+  }
   for (size_t index = 0; index < hops_.size(); ++index) {
     if (hops_[index].transit) hops_[index].transit->advance(now_, deeds_);
     if (hops_[index].passed) hops_[index].passed->advance(now_);
@@ -89,9 +98,12 @@ void CoarseVerifier::enter_link(Hop& hop, const Source& source, const Stretch& s
                                 std::optional<Marks> only) {
   const auto choose = [&](const Tallied& all) {
     Tallied some;
-    for (std::span names(all.names); const tap::Tally::Alike& alike : all.envelopes) {
-      if (steering_->marks_in(alike.envelope) == only) some.add(names.first(alike.packets), alike);
-      names = names.subspan(alike.packets);
+    for (ptrdiff_t next = 0; const tap::Tally::Alike& alike : all.envelopes) {
+      const ptrdiff_t first = std::exchange(next, next + alike.packets);
+      if (steering_->marks_in(alike.envelope) != only) continue;
+      some.add(std::span(all.names).subspan(first, alike.packets), alike);
+      if (!all.levels.empty())
+        some.levels.insert(some.levels.end(), all.levels.begin() + first, all.levels.begin() + next);
     }
     return some;
   };

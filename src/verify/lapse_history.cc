@@ -28,6 +28,7 @@ void LapseHistory::Placed::merge(const Placed& later) {
   lapse.to = std::max(lapse.to + shift, later.lapse.to);
   lapse.packets += later.lapse.packets;
   lapse.port = tap::either(lapse.port, later.lapse.port);
+  lapse.add_shed(later.lapse);
   error = std::max(error, later.error);
   number = later.number;
 }

@@ -154,9 +154,9 @@ void OwnedChain::tend_coarse() {
   rewind();
 }
 
-bool OwnedChain::has_overloaded_tap() const {
-  return host_.runtime.now() < tap_overloaded_at_ + kOverloadLasts &&
-         feeds_.through() < tap_overloaded_at_ + kTapRepeatsWithin;
+bool OwnedChain::lasts(Nanos overloaded_at) const {
+  return host_.runtime.now() < overloaded_at + kOverloadLasts &&
+         feeds_.through() < overloaded_at + kTapRepeatsWithin;
 }
 
 }  // namespace cw::verify

@@ -142,7 +142,7 @@ Nanos VerifierService::mean_wait() const {
   double waits = 0;
   for (const ChainId id : host_.heavy) {
     const OwnedChain& chain = *chains_.at(id);
-    if (chain.is_shed()) continue;
+    if (chain.is_shed_whole()) continue;
     rates += chain.rate();
     waits += chain.rate() * static_cast<double>(chain.wait(runtime_.now()));
   }

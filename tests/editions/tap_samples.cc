@@ -157,17 +157,17 @@ std::string sample_taps(Edition edition) {
 std::string sample_pulls(Edition edition) {
   const tap::LogKey key{3, 1, Side::kOut};
   const tap::Placing placing{21, 22 * kSecond, 23, 24, 25};
-  const tap::Pull pull{.session = 1,
-                       .sequence = 2,
-                       .unsubscribe = {key},
-                       .subscribe = {{key, 4, 5, 6, tap::Tallying{1, 7}}},
-                       .release = {{key, 8, 9}},
-                       .questions = {{key, 10, 11, 12}, {key, 13, 14, 0, true}},
-                       .reports = {{15, {.round = 16, .mostly_blocked = true}}},
-                       .only = {3, 17},
-                       .placing = placing,
-                       .limits = {{26, {27, 28}, 29}},
-                       .wait = 30 * kMillisecond};
+  tap::Pull pull{.session = 1,
+                 .sequence = 2,
+                 .unsubscribe = {key},
+                 .subscribe = {{key, 4, 5, 6, tap::Tallying{1, 7}}},
+                 .release = {{key, 8, 9}},
+                 .questions = {{key, 10, 11, 12}, {key, 13, 14, 0, true}},
+                 .reports = {{15, {.round = 16, .mostly_blocked = true}}},
+                 .only = {3, 17},
+                 .placing = placing,
+                 .limits = {{26, {27, 28}, 29}},
+                 .wait = 30 * kMillisecond};
   tap::PullAnswer answer{.boot = 1,
                          .now = 9 * kSecond,
                          .through = 8 * kSecond,
@@ -184,6 +184,11 @@ std::string sample_pulls(Edition edition) {
   for (const Lapse kind : {Lapse::kOverflow, Lapse::kSendFailed, Lapse::kStall, Lapse::kUnlogged,
                            Lapse::kUnwatched, Lapse::kRemoved, Lapse::kUnchecked, Lapse::kMisaddressed})
     answer.lapses.push_back({kind, Side::kOut, 14, 15, 16, 17});
+  if (edition >= tap::kSheddingEdition) {
+    const ShedShare share{1, {0x0200'0003}};
+    pull.orders = {{4, share, 5, 6}};
+    answer.lapses.push_back({Lapse::kShed, Side::kIn, 14, 15, 16, 17, {}, share, 18, 19});
+  }
   return line_of("pull", rehearsal::in_edition(edition, tap::encode(pull))) +
          line_of("answer", rehearsal::in_edition(edition, tap::encode(answer)));
 }

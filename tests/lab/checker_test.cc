@@ -5,6 +5,7 @@
 #include "lab/check/chain_checker.h"
 #include "lab/live/summary.h"
 #include "lab/traffic/packet_builder.h"
+#include "packet/tag_hash.h"
 
 namespace cw::lab {
 namespace {
@@ -834,7 +835,7 @@ TEST_F(UnloggedCheckerTest, TakesARecordForWhatPassedTheTaggerUnlogged) {
   befall(1150, Fate::kDropped);
   const Tally tally = check();
   EXPECT_THAT(tally.examples, IsEmpty());
-  EXPECT_EQ(tally.timely, kPackets - 200);
+  EXPECT_EQ(tally.timely, kPackets - 200 + 45);  // A block that lacks some packets counts for its own.
 }
 
 TEST_F(UnloggedCheckerTest, AStrayMayTellOfAPacketThatPassedUnlogged) {
@@ -1116,14 +1117,14 @@ TEST_F(CheckerTest, TakesAnOpenEndedRecordForTheRestOfALog) {
 }
 
 std::pair<Connection, Connection> colliding(const cw::Key& key) {
-  const packet::Digester digester(key);
+  const packet::TagHash tag_of(key);
   std::unordered_map<Tag, Connection> seen;
   for (uint32_t number = 0;; ++number) {
     const Connection connection{.src_port = static_cast<uint16_t>(number),
                                 .dest_port = static_cast<uint16_t>(number >> 16),
                                 .proto = 17,
                                 .family = 4};
-    const auto [entry, fresh] = seen.emplace(digester.tag(connection), connection);
+    const auto [entry, fresh] = seen.emplace(tag_of(connection), connection);
     if (!fresh) return std::pair(entry->second, connection);
   }
 }

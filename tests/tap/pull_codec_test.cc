@@ -139,6 +139,15 @@ TEST(PullCodec, RoundTripsTheVerifiersWait) {
   EXPECT_EQ(*decode_pull(encode(pull)), pull);
 }
 
+TEST(PullCodec, RoundTripsShedShares) {
+  const ShedShare share{7, {0x0800'0001, 0xffff'ffff}};
+  const Pull pull{.subscribe = {{.tallying = Tallying{.marks = 3, .most = 4, .levels = true}}},
+                  .orders = {{1, share, 2, 256}, {3, ShedShare::all(), 4}}};
+  EXPECT_EQ(*decode_pull(encode(pull)), pull);
+  const PullAnswer answer{.lapses = {{Lapse::Kind::kShed, Side::kOut, 1000, 2000, 3, 4, {}, share, 5, 6}}};
+  EXPECT_EQ(decode_pull_answer(encode(answer))->lapses, answer.lapses);
+}
+
 TEST(PullCodec, PassesOverFieldsThatALaterReleaseAdds) {
   Maker make(3);
   const Pull pull = make.pull();

@@ -10,6 +10,10 @@ namespace {
 
 using testing::IsEmpty;
 
+double kept(const Shedder& shedder, size_t chain) {
+  return shedder.shed().contains(chain) ? shedder.shed().at(chain) : 1;
+}
+
 // A node that works through its watched chains' packets in the order that they came.
 class Shedding : public testing::Test {
  protected:
@@ -32,9 +36,8 @@ class Shedding : public testing::Test {
   void run(Nanos length) {
     constexpr double kStep = 0.2;
     for (const Nanos end = now + length; now < end; now += Shedder::kLookEvery) {
-      const auto is_watched = [&](size_t id) { return !shedder.shed().contains(id); };
       double offered = 0;
-      for (size_t id = 0; id < chains.size(); ++id) offered += is_watched(id) ? chains[id].rate * kStep : 0;
+      for (size_t id = 0; id < chains.size(); ++id) offered += kept(shedder, id) * chains[id].rate * kStep;
       backlog = std::max(backlog + offered - capacity * kStep, 0.0);
       const double missed = std::max(backlog - room, 0.0);
       backlog -= missed;
@@ -43,13 +46,14 @@ class Shedding : public testing::Test {
       for (ChainId id = 0; Chain & chain : chains) {
         const double packets = chain.rate * kStep;
         chain.packets += packets;
-        chain.missed += is_watched(id) ? packets * missed / offered : packets;
-        chain.timely += is_watched(id) && missed == 0 && lag < kSecond ? packets : 0;
+        const double part = kept(shedder, id);
+        chain.missed += part > 0 ? part * packets * missed / offered : packets;
+        chain.timely += missed == 0 && lag < kSecond ? part * packets : 0;
         loads.push_back({id++, chain.tenant, static_cast<uint64_t>(chain.packets),
-                         static_cast<uint64_t>(chain.missed), now, lag});
+                         static_cast<uint64_t>(chain.missed), now, lag, 0, part});
       }
       shedder.look(now, loads);
-      ever_shed.insert(shedder.shed().begin(), shedder.shed().end());
+      for (const auto& [id, part] : shedder.shed()) ever_shed.insert(id);
     }
   }
 
@@ -105,7 +109,7 @@ size_t cuts_of_ring(double room) {
     for (Shedder::Load& load : loads) {
       constexpr int kPackets = 12;
       load.packets += kPackets;
-      ring.back().second += shedder.shed().contains(load.chain) ? 0 : kPackets;
+      ring.back().second += kept(shedder, load.chain) * kPackets;
     }
     waiting += ring.back().second;
     for (double left = kReadInAStep; left > 0 && !ring.empty();) {
@@ -120,10 +124,11 @@ size_t cuts_of_ring(double room) {
       load.counted_through = now;
       load.lag = ring.empty() ? 0 : now - ring.front().first;
       load.fill = waiting / room;
+      load.kept = kept(shedder, load.chain);
     }
-    const size_t before = shedder.shed().size();
-    shedder.look(now, loads);
-    cuts += shedder.shed().size() > before ? 1 : 0;
+    cuts += std::ranges::any_of(shedder.look(now, loads), [&](const Shedder::Part& part) {
+      return part.kept < loads[part.chain].kept;
+    });
   }
   return cuts;
 }
@@ -133,10 +138,10 @@ TEST(ShedRing, K56_OneCutThatIsEnoughGetsNoSecond) {
   for (int step = 0; step < 10; ++step, room *= 1.3) EXPECT_EQ(cuts_of_ring(room), 1) << room;
 }
 
-TEST_F(Shedding, Open_K56_ALoneChainAtTwiceTheLoadLosesLittleMoreThanTheExcess) {
+TEST_F(Shedding, K56_ALoneChainAtTwiceTheLoadLosesLittleMoreThanTheExcess) {
   chains = {{"flooder", 400'000}};
   run(60 * kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(timely_share(), 0.4), "");
+  EXPECT_GT(timely_share(), 0.4);
 }
 
 // Nothing is shed until the backlog has grown for some looks.
@@ -216,7 +221,7 @@ TEST_F(Shedding, EndsWhenTheNodeHasItsCoreBack) {
   EXPECT_THAT(shedder.shed(), IsEmpty());
 }
 
-TEST_F(Shedding, ALoneChainIsWatchedInTurns) {
+TEST_F(Shedding, ALoneChainIsStillWatched) {
   chains = {{"flooder", 400'000}};
   run(10 * kSecond);
   const double before = chains[0].timely;
@@ -254,7 +259,7 @@ class SharedCore : public testing::Test {
       for (ChainId id = 0; id < packets.size(); ++id) {
         const double more = kSeconds * (id < 16 ? flood / 3.38 / (id + 1) : 1000);
         packets[id] += more;
-        watched += shedder.shed().contains(id) ? 0 : more;
+        watched += kept(shedder, id) * more;
         offered += more;
       }
       const double logged = std::min(in_ring + watched, kSeconds / tap_cost);
@@ -274,7 +279,7 @@ class SharedCore : public testing::Test {
     loads.reserve(packets.size());
     for (ChainId id = 0; id < packets.size(); ++id) {
       loads.push_back({id, id < 16 ? "flooder" : "neighbour", static_cast<uint64_t>(packets[id]), 0, now, lag,
-                       in_ring / kRing});
+                       in_ring / kRing, kept(shedder, id)});
     }
     shedder.look(now, loads);
   }
@@ -297,7 +302,7 @@ TEST_F(SharedCore, N4000_TheVerifierHasTimeForWhatIsWatched) {
   run(1000, 2 * kSecond);
   run(196'000, 60 * kSecond);
   EXPECT_GT(timely / offered, 0.4);
-  EXPECT_THAT(shedder.shed(), testing::Each(testing::Lt(16)));
+  EXPECT_THAT(shedder.shed(), testing::Each(testing::Key(testing::Lt(16))));
 }
 
 TEST_F(SharedCore, K85_AFloodIsShedBeforeTheRingIsFull) {

@@ -112,7 +112,7 @@ class Played {
         packed.add(*next, {});
         run.last = next->time;
       }
-      verifier.add(end, tap::Tally::of(run, packed, {verifier.marks_of(end)}), offset, kError);
+      verifier.add(end, tap::Tally::of(run, packed, {verifier.wanted(end).marks}), offset, kError);
     }
   }
 

@@ -56,6 +56,7 @@ struct Walk {
   __u32 step = 0;     // The size of each datagram but the last. 0 if the frame is no train.
   __u32 stretch = 0;  // The first datagram that is in no match yet,
   __u32 next = 0;     // and the next to look at.
+  __u32 splits = 0;   // Each datagram is a stretch by itself.
 };
 
 // A way through a frame's headers. `type` is that of the one at `at`: an Ethernet type, or an IP protocol.
@@ -202,7 +203,7 @@ CW_INLINE Match next_match(Walk& walk) {
   }
   const __u32 end = has_ended(walk) ? current(walk.frame->len) : walk.next;
   const __u32 following = vni_at(walk.frame, end);
-  if (following == walk.key.vni) return {};
+  if (following == walk.key.vni && walk.splits == 0) return {};
   const Match match{look_up<PointValue>(&points, walk.key), Record::kDatagrams, walk.stretch,
                     end - walk.stretch};
   walk.key.vni = following;

@@ -45,6 +45,8 @@ void Gaps::add(decide::Source source, const tap::Lapse& lapse, Nanos offset, Nan
                         lapse.to, lapse.to + offset - error};
   add(source, kind, time, lapse.packets, reason);
   waiting_.back().lapse = counted;
+  if (!lapse.shed.is_all()) waiting_.back().shed = lapse.shed;
+  waiting_.back().key_print = lapse.key_print;
 }
 
 void Gaps::add_blind(decide::Source source, Bounds time, Reason reason, bool forgot) {
@@ -107,9 +109,11 @@ std::map<uint8_t, Nanos> Gaps::counted(decide::Source source, Nanos now, Nanos s
   return ends;
 }
 
-void Gaps::give(decide::Core& core, Seam seam, const std::function<const PointLog*(decide::Source)>& log_of) {
+void Gaps::give(decide::Core& core, Seam seam, const std::function<uint32_t()>& cores_key_print,
+                const std::function<const PointLog*(decide::Source)>& log_of) {
   for (Waiting& gap : std::exchange(waiting_, {})) {
     if (gap.lapse && was_counted(*gap.lapse)) continue;
+    if (!gap.shed.empty() && gap.key_print != cores_key_print()) gap.shed = {};
     const PointLog* log = log_of(gap.source);
     // Only a packet that the tap passed on can have waited in its stall.
     if (log != nullptr && (gap.kind == Gap::kUnlogged || gap.kind == Gap::kUntied))

@@ -85,8 +85,10 @@ class Gaps {
     for (const decide::Gap& gap : waiting_) visit(gap);
   }
 
-  // Those that ended before the core began are left out, since it has had them or has a wider one.
-  void give(decide::Core& core, Seam seam, const std::function<const PointLog*(decide::Source)>& log_of);
+  // Those that ended before the core began are left out, since it has had them or has a wider one. A share by
+  // another key than the core's says nothing, so only its count holds.
+  void give(decide::Core& core, Seam seam, const std::function<uint32_t()>& cores_key_print,
+            const std::function<const PointLog*(decide::Source)>& log_of);
 
   // Whether a gap with no bound has just ended at this point or the one above. The core vouches again once
   // some packets have come through in a row, and sees that sooner by their own times than by their runs'.
@@ -109,6 +111,7 @@ class Gaps {
 
   struct Waiting : decide::Gap {
     std::optional<Counted> lapse;
+    uint32_t key_print = 0;  // Of its share.
   };
 
   void add(decide::Source source, decide::Gap::Kind kind, Bounds time, uint64_t count, Reason reason);

@@ -89,6 +89,8 @@ void Recovery::give_troubles() {
     if (gap.kind != Gap::kUnlogged && gap.kind != Gap::kUnsent &&
         (gap.kind != Gap::kRefused || gap.source.point % 2 == 0))
       return;
+    // The core passes over a share's entries, and so knows of none that a link has refused.
+    if (!gap.shed.empty()) return marked_.add_hidden(time, Troubles::kAny);
     const bool is_blind =
         gap.count == Gap::kUnbounded && !gap.is_start && Cause::unpack(gap.cause).reason == Reason::kTapBlind;
     is_blind&& gap.source.point > 0 && !may_make_[gap.source.point - 1] ? marked_.add_blind(time)

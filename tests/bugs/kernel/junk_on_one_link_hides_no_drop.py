@@ -1,10 +1,9 @@
-"""N5250 and N6001. One link is flooded with junk for 12 s, while the other link and the function each drop 100 packets.
+"""N5250, N6001 and Q10. One link is flooded with junk for 12 s, while the other link and the function each drop 100 packets.
 
 Promise 4: "flooding a tap ... hides nothing".
 
 The junk is merged frames of 60 different packets, from two senders, as fast as they can go or at `--rate N`. It enters
-the last link. With --first it enters the first, and so passes every tap but the tagger: the drops are then excused
-only if one of those taps says that it lost packets. With --control there is no junk.
+the last link. With --first it enters the first, and so passes every tap but the tagger. With --control there is no junk.
 It fills three cores for up to a minute, so CI does not run it.
 """
 
@@ -60,8 +59,7 @@ def test():
     told = findings(verdicts)
     told["sequels"] = sum(found.get("sequels", 0) for each in verdicts for found in each.get("findings", []))
     unlogged = {tap: counts["unlogged"] for tap, counts in cluster.counts().items() if "unlogged" in counts}
-    is_wrong = any(told.get(what, 0) > packets or (told.get(what, 0) < packets and not (FIRST and unlogged))
-                   for what, packets in done.items())
+    is_wrong = any(told.get(what, 0) != packets for what, packets in done.items())
     spells = sh("grep -c 'only counted' verifier.log", check=False).strip()
     return is_wrong, f"{sent // SECONDS} junk a second; done {done}; told {told}; unlogged {unlogged}; {spells} spells"
 

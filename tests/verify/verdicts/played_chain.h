@@ -113,6 +113,7 @@ class PlayedChain {
     chain_.mutable_functions(0)->mutable_allow()->Assign(all.begin(), all.end());
   }
 
+  const pb::Chain& settings() const { return chain_; }
   sim::Process& tap(size_t place) { return *taps_[place]; }
   bool is_in_kernel(size_t place) const { return in_kernel(settings_at(place)); }
   MemoryLedger& ledger() { return ledger_; }
