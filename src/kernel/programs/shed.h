@@ -18,16 +18,19 @@ SharesMap shares CW_SECTION(".maps");
 
 namespace cw::kernel {
 
-// Where a frame to a tunnel's point has its VXLAN header, or 0 unless its lengths are those of the frame.
+// Where a frame to a tunnel's point has its VXLAN header, or 0 unless UDP comes right behind a bare IP header
+// and its lengths are those of the frame. Linux 6.1 has no stack left for find_udp() here.
 CW_INLINE __u32 find_whole_datagram(__sk_buff* frame) {
   constexpr __u32 kAfterIpv4 = kEthernetSize + 20, kAfterIpv6 = kEthernetSize + 40;
-  const __u32 udp = find_udp(frame);
+  __u8 first = 0;  // Of IPv4, or IPv6's next header.
   __be16 type = 0;
   __be16 ip_length = 0;
   __be16 udp_length = 0;
   load(frame, kEthernetSize - 2, type);
   const bool is_ipv4 = type == __builtin_bswap16(0x0800);
-  if (is_ipv4 ? udp != kAfterIpv4 : udp != kAfterIpv6 || type != __builtin_bswap16(0x86dd)) return 0;
+  load(frame, kEthernetSize + (is_ipv4 ? 0 : 6), first);
+  if (is_ipv4 ? first != 0x45 : first != 17 || type != __builtin_bswap16(0x86dd)) return 0;
+  const __u32 udp = is_ipv4 ? kAfterIpv4 : kAfterIpv6;
   load(frame, kEthernetSize + (is_ipv4 ? 2 : 4), ip_length);
   load(frame, udp + 4, udp_length);
   const __u32 size = frame->len;
