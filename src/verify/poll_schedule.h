@@ -14,7 +14,7 @@ namespace cw::verify {
 // receipt for each active chain that it covers. So all chains are swept only a few times a second, and the
 // rounds in between are for those that have a verdict due.
 //
-// While its chains keep one beat and all is well, the verifier is calm. It then sweeps half as often, and its
+// While its chains keep one beat, the verifier is calm. It then sweeps half as often, and its
 // rounds begin on multiples of the wall clock, so that a witness answers many verifiers in one wake-up. Which
 // of those are sweeps is left to chance, so that the ledgers get their writes evenly.
 class PollSchedule {
@@ -29,8 +29,8 @@ class PollSchedule {
   // Gets the chains to poll, or none for a sweep.
   using Round = std::function<void(const std::vector<ChainId>& only)>;
 
-  // It must last as long as its runtime. It asks `is_well` before each round.
-  PollSchedule(Runtime& runtime, Round round, std::function<bool()> is_well = [] { return false; });
+  // It must last as long as its runtime. It asks `keeps_beat` before each round.
+  PollSchedule(Runtime& runtime, Round round, std::function<bool()> keeps_beat = [] { return false; });
 
   // The chain wants the first round after this time, and no later one until it asks again. kForever says that
   // it is idle.
@@ -48,7 +48,7 @@ class PollSchedule {
 
   Runtime& runtime_;
   Round round_;
-  std::function<bool()> is_well_;
+  std::function<bool()> keeps_beat_;
   boost::unordered_flat_map<ChainId, Nanos> active_;  // With the time that each last gave.
   std::set<std::pair<Nanos, ChainId>> due_;
   Nanos round_at_ = kLongAgo;

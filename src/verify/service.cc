@@ -31,7 +31,7 @@ VerifierService::VerifierService(Runtime& runtime, VerdictSink& sink, SideThread
                                  const SpillThreads::Options& spill)
     : runtime_(runtime),
       schedule_(runtime, std::bind_front(&VerifierService::poll, this),
-                [this] { return folds_.is_well(runtime_.now()); }),
+                [this] { return folds_.has_folds(runtime_.now()); }),
       turns_(runtime),
       fold_alarm_(runtime, [this] { work_woken(folds_.take_woken()); }),
       side_threads_(runtime, std::move(threads)),
