@@ -255,14 +255,16 @@ Result<io::Descriptor> listen_to_links() {
 }
 
 // A failed attempt to attach makes and removes a filter chain, which must not cause another attempt.
-void read_link_news(int socket, LinkNews& news) {
+bool read_link_news(int socket, LinkNews& news) {
   static_assert(offsetof(ifinfomsg, ifi_index) == offsetof(tcmsg, tcm_ifindex));
   struct {
     nlmsghdr header;
     ifinfomsg place;
     std::array<uint8_t, 4096> attributes;  // Those that may be cut off come after all that are read.
   } message{};
+  bool has_read = false;
   for (; recv(socket, &message, sizeof message, 0) >= 0 || errno == ENOBUFS; message = {}) {
+    has_read = true;
     const uint16_t type = message.header.nlmsg_type;
     const int index = message.place.ifi_index;
     if (type == RTM_NEWCHAIN || type == RTM_DELCHAIN) continue;
@@ -295,6 +297,7 @@ void read_link_news(int socket, LinkNews& news) {
     news.deleted.insert(index);
     if (number_in<int>(message.attributes, IFLA_NEW_IFINDEX)) news.moved.insert(index);
   }
+  return has_read;
 }
 
 }  // namespace cw::kernel

@@ -121,6 +121,6 @@ struct LinkNews {
 };
 
 Result<io::Descriptor> listen_to_links();         // It can be read once there is news.
-void read_link_news(int socket, LinkNews& news);  // Adds to it.
+bool read_link_news(int socket, LinkNews& news);  // Adds to it. Returns whether there was any.
 
 }  // namespace cw::kernel

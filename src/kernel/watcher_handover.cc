@@ -41,7 +41,7 @@ void Watcher::take_over(std::vector<Hooks::Attachment> attachments) {
   remove_leftovers(attachments);
   if (!loaded_) return;
   LinkNews news;
-  loaded_->hooks->read_news(news);
+  read_news(news);
   Births births = rebind(news, heard_at_);
   std::vector<Hooks::Hook> off = loaded_->hooks->take_over(std::move(attachments));
   const auto was_watched = [&](const auto& birth) { return std::ranges::count(off, birth.first) == 0; };
@@ -56,7 +56,7 @@ void Watcher::take_over(std::vector<Hooks::Attachment> attachments) {
 
 Watcher::HandedOver Watcher::drain_last(Sink& sink) {
   if (!loaded_ || !await_running_programs()) return {};
-  loaded_->hooks->read_news(backlog_.open_news(heard_at_ - kNewsLag).news);
+  read_news(backlog_.open_news(heard_at_ - kNewsLag).news);
   hide_strangers();
   tell_unwatched(sink);
   loaded_->reader.keep_fragments();

@@ -27,8 +27,7 @@ constexpr Nanos kBypassIsTrouble = 30 * kSecond;
 
 }  // namespace
 
-// Returns whether Linux has told of any.
-bool Watcher::hear_changes(const Auditor::News& audit) {
+void Watcher::hear_changes(const Auditor::News& audit) {
   const Nanos since =
       std::min(audit.reordered_since, std::exchange(heard_at_, io::monotonic_now()) - kNewsLag);
   std::array<epoll_event, 2> events{};
@@ -41,18 +40,23 @@ bool Watcher::hear_changes(const Auditor::News& audit) {
   if (options_.succeeds) {  // It leaves its news for take_over().
     if (gates() != nullptr) gates()->mend({.anything = changed});
     loaded_->sampler->mend(changed);
-    return changed;
+    may_have_new_queue_ |= changed;
+    return;
   }
   const bool has_chores = !keeper_.is_busy() && (hooks.awaits_shaper() || bindings_.has_work() ||
                                                  queues_.is_due() || loaded_->sampler->needs_mending() ||
                                                  (gates() != nullptr && gates()->needs_mending()));
   if (changed || hooks.has_news() || has_chores) {
     Backlog::Step& step = backlog_.open_news(since);
-    hooks.read_news(step.news);
+    read_news(step.news);
     step.is_countable &= audit.bypasses.empty();
   }
   if (!backlog_.empty() || hooks.has_unannounced()) uses_keeper() ? keeper_.start() : work();
-  return changed;
+}
+
+void Watcher::read_news(LinkNews& news) {
+  const bool has_read = loaded_->hooks->read_news(news);
+  may_have_new_queue_ |= has_read && gates() != nullptr && may_change_room(news);
 }
 
 void Watcher::hide_strangers() {
@@ -74,7 +78,7 @@ void Watcher::work() {
     }
     has_rested = false;
     if (LinkNews* news = backlog_.only_news()) {
-      loaded_->hooks->read_news(*news);
+      read_news(*news);
       news->is_current = true;
     }
     hide_strangers();
