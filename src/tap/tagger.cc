@@ -76,10 +76,10 @@ void Tagger::schedule(TaggedChain& chain) {
   timers_.emplace(timer, chain.id());
 }
 
-Nanos Tagger::holds_nothing_until(Nanos now) const {
+Nanos Tagger::steady_until(Nanos now) const {
   Nanos until = kForever;
   for (auto timer = timers_.begin(); timer != timers_.end() && until > now; ++timer)
-    until = std::min(until, chains_.at(timer->second).chain->holds_nothing_until(now));
+    until = std::min(until, chains_.at(timer->second).chain->steady_until(now));
   return until;
 }
 

@@ -76,8 +76,8 @@ class Tagger {
                     timers_.empty() ? kForever : timers_.begin()->first);
   }
 
-  // No chain's schedule holds a packet before this, unless a report changes it, or a silent chain wakes.
-  Nanos holds_nothing_until(Nanos now) const;
+  // No chain's schedule needs a change before this, unless a report comes, or a silent chain wakes.
+  Nanos steady_until(Nanos now) const;
 
   // Ends the chain's open run, if it has one, as before answering a pull. Not between admit() and depart().
   void close_run(TaggedChain& chain) { chain.close_run(); }

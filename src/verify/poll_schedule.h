@@ -7,6 +7,7 @@
 
 #include "base/alarm.h"
 #include "base/verdict.h"
+#include "verify/beat_watch.h"
 
 namespace cw::verify {
 
@@ -16,7 +17,8 @@ namespace cw::verify {
 //
 // While its chains keep one beat, the verifier is calm. It then sweeps half as often, and its
 // rounds begin on multiples of the wall clock, so that a witness answers many verifiers in one wake-up. Which
-// of those are sweeps is left to chance, so that the ledgers get their writes evenly.
+// of those are sweeps is left to chance, so that the ledgers get their writes evenly. Once it can foretell
+// the beats, it is in step, and sweeps once in each.
 class PollSchedule {
  public:
   static constexpr Nanos kSweepEvery =
@@ -24,7 +26,7 @@ class PollSchedule {
   static constexpr Nanos kLeastGap = 80 * kMillisecond;  // Between two rounds.
   static constexpr Nanos kSlack = 15 * kMillisecond;     // A due chain waits this long for company.
   static constexpr Nanos kCalmSweepEvery = 2 * kSweepEvery;
-  static constexpr Nanos kCalmGap = kSweepEvery / 2;
+  static constexpr Nanos kCalmGap = tap::kPollGrid;
 
   // Gets the chains to poll, or none for a sweep.
   using Round = std::function<void(const std::vector<ChainId>& only)>;
@@ -40,7 +42,12 @@ class PollSchedule {
   void stay_alert();
   bool is_calm() const { return is_calm_; }
 
+  // A carrier has ended a round with guests at this time.
+  void note_beat(Nanos time) { beats_.note(time); }
+  bool is_in_step() const { return is_calm_ && beats_.sweep_due(swept_at_); }
+
  private:
+  Nanos calm_sweep_due() const;
   Nanos next_calm_round() const;
   bool is_sweep(size_t due) const;
   void arm();
@@ -54,6 +61,7 @@ class PollSchedule {
   Nanos round_at_ = kLongAgo;
   Nanos swept_at_ = kLongAgo;
   Nanos alert_until_ = kLongAgo;
+  BeatWatch beats_;
   bool is_calm_ = false;
   Alarm alarm_;
 };

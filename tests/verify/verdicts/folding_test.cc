@@ -187,6 +187,21 @@ TEST(Folding, AServerOnTheBeatIsPolledSeldomAndIsNeverBehind) {
     EXPECT_THAT(server.blocks(chain), kAllDecided);
 }
 
+TEST(Folding, K55_AServerInStepIsSweptAboutOnceABeat) {
+  Folded server({.spare_rate = 300});
+  EXPECT_LT(polls_a_second(server), 2);
+}
+
+TEST(Folding, K55_AServerOnARoughPathStaysCalm) {
+  Server settings;
+  settings.host.rate = 120;
+  settings.host.path.jitter = 2 * kMillisecond;
+  Folded server(settings);
+  EXPECT_LT(polls_a_second(server), 4);  // Alert, it sweeps 4.2 times at least.
+  server.end_after(10 * kSecond);
+  EXPECT_THAT(server.blocks(kGuest), all(Outcome::kClean, true));
+}
+
 TEST(Folding, AFastLoneChainIsPolledOftenOnlyWhileItsMacsFail) {
   Rig rig({.rate = 5000, .shares = kQueries, .path = {.loss = 1e-4}});
   const auto rounds_a_second = [&] {

@@ -121,6 +121,19 @@ TEST_F(CalmSchedule, EndsWithTheNextRoundWhenAllIsNotWell) {
   EXPECT_THAT(rounds_until(800), ElementsAre(Pair(480, IsEmpty()), Pair(720, IsEmpty())));
 }
 
+TEST_F(CalmSchedule, K55_SweepsOnceInEachBeatWhileItHearsOfThem) {
+  for (const int beat : {-1260, -540 + 30}) schedule_.note_beat(at(beat));
+  EXPECT_TRUE(schedule_.is_in_step());
+  EXPECT_THAT(rounds_until(2000),
+              ElementsAre(Pair(720, IsEmpty()), Pair(1440, IsEmpty()), Pair(1920, IsEmpty())));
+  EXPECT_FALSE(schedule_.is_in_step());
+}
+
+TEST_F(CalmSchedule, IsNotInStepWithTwoTaggersOrAReplay) {
+  for (const int beat : {-1260, -1000, -540, -280, -5000, -4280}) schedule_.note_beat(at(beat));
+  EXPECT_FALSE(schedule_.is_in_step());
+}
+
 TEST_F(CalmSchedule, FollowsTheWallClockWithoutWaitingForIt) {
   EXPECT_LT(lateness(), kMillisecond);
   for (const Nanos step : {-3600 * kSecond - 17 * kMillisecond, 7200 * kSecond + 95 * kMillisecond}) {
