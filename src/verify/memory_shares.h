@@ -101,6 +101,8 @@ class MemoryShares {
   // Then a chain that waits for the ledger must decide no more.
   bool has_too_much_unsaved() const { return unsaved_ > quarter(); }
 
+  bool is_half_full() const { return !has_room_for(quarter()); }
+
   size_t for_explanations() const { return budget_ / 16; }
   // A count's tables and filters grow only with its rate, and may take so much however little is free.
   size_t sure_for_a_count() const { return budget_ / 8; }

@@ -42,6 +42,9 @@ class PollSchedule {
   void stay_alert();
   bool is_calm() const { return is_calm_; }
 
+  // A verdict is nearly late, so the next round does not wait for a calm one's time.
+  void hurry();
+
   // A carrier has ended a round with guests at this time.
   void note_beat(Nanos time) { beats_.note(time); }
   bool is_in_step() const { return is_calm_ && beats_.sweep_due(swept_at_); }

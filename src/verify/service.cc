@@ -155,6 +155,7 @@ void VerifierService::tend() {
   for_each_chain(chains_, [&](ChainId /*id*/, OwnedChain& chain) { chain.tend(tended_at_); });
   while (const std::optional<ChainId> chain = memory_.next_turn()) chains_.at(*chain)->take_turn();
   while (const std::optional<ChainId> chain = memory_.must_give_up()) chains_.at(*chain)->give_up_memory();
+  if (memory_.is_half_full()) schedule_.stay_alert();  // What a sweep brings is counted only afterwards.
   if (memory_.has_waiting()) give_back_free_memory();  // Each turn frees what a chain held.
 }
 

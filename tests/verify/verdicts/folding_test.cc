@@ -232,15 +232,20 @@ TEST(Folding, ATamperedHostStillCarriesItsGuests) {
   EXPECT_THAT(server.blocks(kGuest), all(Outcome::kClean, true));
 }
 
+// With any guests, a round whose last packets are blocked may wait for the next beat's sweep.
 TEST(Folding, AHostDoesNotWaitForAGuestWhoseWitnessIsPaused) {
-  Folded server({});
-  server.rig.tap(2, kGuest).pause();
-  server.rig.run_traffic(5 * kSecond);
-  server.rig.tap(2, kGuest).resume();
-  server.end_after(2 * kSecond);
-  EXPECT_THAT(server.blocks(kHost), all(Outcome::kClean, false));
-  EXPECT_THAT(server.blocks(kOtherGuest), all(Outcome::kClean, true));
-  EXPECT_LT(server.longest_delay(kHost), kSecond);
+  for (const auto& [blocked, limit] : {std::pair(0.0, kSecond), std::pair(0.01, 1400 * kMillisecond)}) {
+    Server settings;
+    settings.host.path.firewall_drops = blocked;
+    Folded server(settings);
+    server.rig.tap(2, kGuest).pause();
+    server.rig.run_traffic(5 * kSecond);
+    server.rig.tap(2, kGuest).resume();
+    server.end_after(2 * kSecond);
+    EXPECT_THAT(server.blocks(kHost), all(Outcome::kClean, false));
+    EXPECT_THAT(server.blocks(kOtherGuest), all(Outcome::kClean, true));
+    EXPECT_LT(server.longest_delay(kHost), limit);
+  }
 }
 
 TEST(Folding, NoGuestIsCleanWhileItsOnlyHostsTimingIsWipedOut) {
