@@ -51,6 +51,8 @@ The flood kept 88 and 92% of its rate, and was all clean.
 
 The aim of 80% is missed. The scoreboard's order of clients was not run again.
 
+One transfer in six still overflows so. [Three later cures](thrifty-macs.md#the-first-seconds-of-a-stream-still-overflow) lost.
+
 ## What stands in the way
 
 - **Growing costs about ten points of a 3 s transfer here,** and takes 3 to 4 s, during which the small ring must do. With pages that the machine has used it takes a tenth of that. We did not trace how it slows the stream from another core.

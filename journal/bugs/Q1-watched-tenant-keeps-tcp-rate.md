@@ -3,10 +3,18 @@
 Status: open
 Class: HARM
 
-**Found by.** A review of 144d76e4 and its journal (by a model), from reading. It has not been shown on the programs. All that follows is from that report, and no figure is from a run of our own.
+**Found by.** A review of 144d76e4 and its journal (by a model), from reading. The title's figures are that report's, and not our own runs.
 
-**How it shows.** No entry (the-tenants-targets.md).
+**Cause and state,** by a developer (a model), on the real programs. [The entry](../thrifty-macs.md) has the runs.
 
-**Plan,** which is untried. Bisect 86f753ec..c134ef7f for the extra holds, never let a bulk chain carry while another can, begin a lone chain with 0.32 ms holds, and keep a busy ring within a few MiB.
+| | Target | Now | What stands in the way |
+|---|---|---|---|
+| Lone TCP: its rate | 80% | 75% at the median, from 71; within the noise | With no holds at all it keeps 79%, for the copies into the rings. |
+| Its packets that are clean | 99% | 100% in 38 transfers of 45 | A reader is stopped while its large ring is made. Three cures lost. |
+| Lone UDP flood: its rate | 90% | 93% at the median | |
+| Its packets that are clean | 99% | 100% in five runs of six | A queue that never empties hides every spell. |
+| A lone chain's round trip at p99 | +0.5 ms | +0.33 over 15 s; +0.7 to 3.2 over its first 3 s | A quiet chain's plan holds the first 16 to 36 ms of a surge. |
 
-**Test.** None in this repository fails for it yet.
+A bulk chain now sends only the bits that reports ask for, and holds about half as many packets. Needless retransmissions were not counted again.
+
+**Test.** `SenderTest.Q1_*` for that. `SenderTest.Open_Q1_*` shows the start of a surge, and is expected to fail. The rest is speed, which `lab/netns/speed.sh` measures.
