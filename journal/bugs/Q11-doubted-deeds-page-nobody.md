@@ -14,7 +14,8 @@ Class: CLEAN
 **Cost.** A suspicion is told about 4 s after the excuse ends.
 
 **Drops.** To judge the core's doubts as missing packets paged for plain restarts of busy chains ([N8086](N8086-plain-restart-reads-suspect.md)). The core now names each packet that is overdue and that a gap excuses.
-If those outnumber the extra ones below a kernel witness, whose function may neither drop nor change packets, the time is `suspect`. A chain with a `switched` link is left out, since its honest refusals would page.
+If those outnumber the extra ones below a kernel witness, whose function may neither drop nor change packets, the time is `suspect`. A chain with a `switched` link or declared queues is left out, since its minor losses would page.
+On a very busy chain, a link that loses 1 packet in 100,000 will often make a restart suspect. 240 random honest stories with no loss had no suspicion.
 
 **Still open.** Injections that are fewer than the packets on their way to the witness as it comes back raise only `info`. A surplus could go by the overdue packets too, but those leave out copies and marked frames, and so could page for an honest restart.
 

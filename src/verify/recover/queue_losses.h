@@ -16,6 +16,8 @@ class QueueLosses {
  public:
   explicit QueueLosses(const pb::Chain& chain);
 
+  bool has_queues() const { return !nodes_.empty(); }
+
   // Each of a tap's sources is given the same lapse, and they share its count.
   void add(decide::Source source, const tap::Lapse& lapse, Nanos offset, Nanos error);
 

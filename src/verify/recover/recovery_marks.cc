@@ -48,10 +48,11 @@ bool Recovery::would_excuse(int hop, decide::Source entry, const decide::Names& 
 
 void Recovery::note_hidden(int hop, const decide::Seen& entry, const decide::Names& names, bool was_asked) {
   if (!was_asked) marked_.note_hidden(hop, entry, names.digest);
-  // Honest switches refuse packets all the time.
+  // Switches and full queues lose packets all the time, and that pages nobody.
   const size_t function = hop | 1;
   if (function + 1 < may_drop_.size() && gaps_.is_in_kernel(function) && !may_drop_[function] &&
-      !may_make_[function] && !has_switched_link_ && !would_excuse(hop & ~1, entry.source, names))
+      !may_make_[function] && !has_switched_link_ && !queue_losses_.has_queues() &&
+      !would_excuse(hop & ~1, entry.source, names))
     ++vanished_;
 }
 

@@ -16,9 +16,11 @@ constexpr size_t kLinkAboveIds = 2;  // and the hops.
 constexpr size_t kLinkBelowIds = 4;
 
 // The IDS's witness is in the kernel. It is down for a second, in which `deed` is done.
-size_t suspects_after(uint64_t seed, const std::function<void(PlayedChain&)>& deed,
-                      Nanos between_packets = 5 * kMillisecond) {
-  PlayedChain chain(seed, {}, [](pb::Chain& settings) {
+size_t suspects_after(
+    uint64_t seed, const std::function<void(PlayedChain&)>& deed, Nanos between_packets = 5 * kMillisecond,
+    const std::function<void(pb::Chain&)>& edit = [](pb::Chain&) {}) {
+  PlayedChain chain(seed, {}, [&](pb::Chain& settings) {
+    edit(settings);
     settings.mutable_functions(1)->mutable_witness()->add_points("ids:tx");
     settings.mutable_functions(1)->mutable_witness()->add_return_points("ids:rx");
   });
@@ -75,16 +77,26 @@ TEST(Suspects, Q11_AnInjectionThatARestartExcusesLeavesOne) {
   for (uint64_t seed = 1; seed <= 3; ++seed) EXPECT_EQ(suspects_after(seed, inject), 1) << seed;
 }
 
-TEST(Suspects, Q11_SoDoesADrop) {
-  const auto drop = [](PlayedChain& chain) {
-    chain.play = [done = false](size_t hop, const Datagram&) mutable {
-      return hop == kLinkBelowIds && !std::exchange(done, true);
-    };
+void drop(PlayedChain& chain) {
+  chain.play = [done = false](size_t hop, const Datagram&) mutable {
+    return hop == kLinkBelowIds && !std::exchange(done, true);
   };
+}
+
+TEST(Suspects, Q11_SoDoesADrop) {
   for (uint64_t seed = 1; seed <= 3; ++seed) {
     for (const Nanos between_packets : {5 * kMillisecond, 200 * kMicrosecond})
       EXPECT_EQ(suspects_after(seed, drop, between_packets), 1) << seed << ", " << between_packets;
   }
+}
+
+TEST(Suspects, Q11_ButNotOneThatMayBeMinor) {
+  const auto switched = [](pb::Chain& settings) { settings.mutable_functions(2)->set_switched(true); };
+  const auto queued = [](pb::Chain& settings) {
+    settings.mutable_functions(1)->mutable_witness()->add_queues("eth0");
+  };
+  EXPECT_EQ(suspects_after(1, drop, 5 * kMillisecond, switched), 0);
+  EXPECT_EQ(suspects_after(1, drop, 5 * kMillisecond, queued), 0);
 }
 
 // Each packet that was inside the link as the witness came back is doubted, and so may stand for one that is
