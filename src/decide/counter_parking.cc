@@ -19,8 +19,8 @@ std::optional<Cause> Counter::cause_to_park(const Sighting& entry, Source source
   const ExitGaps::Reach gaps = exit_gaps_.of(hop_, source, std::max(entry.hi, entry.sent_by), barred_);
   const bool is_plain = entry.health == Health::kHealthy && entry.unpadded == 0 && entry.left_as == 0 &&
                         entry.family == entry.digest;
-  if (!is_plain || entry.lo > gaps.until || lost_.has(entry.digest) || displaced_.has(entry.digest) ||
-      (inside_ > 0 && holds(key_of(entry.digest, entry.envelope, entry.ttl))))
+  if (!is_plain || entry.lo > gaps.until || entry.lo <= last_shed(entry).until || lost_.has(entry.digest) ||
+      displaced_.has(entry.digest) || (inside_ > 0 && holds(key_of(entry.digest, entry.envelope, entry.ttl))))
     return std::nullopt;
   return gaps.cause;
 }
@@ -65,6 +65,17 @@ void Counter::expire_parked(Nanos bound, Tick& tick) {
     const std::span due(all.begin(), std::ranges::find_if_not(all, goes_with_first));
     const size_t count = std::ranges::count(due, false, &Parked::Entry::is_gone);
     if (count == 0) return;
+
+    // Those that the tap began to shed later are in none of those counts.
+    Digests shed;
+    for (size_t at = 0; !shed_.empty() && at < due.size(); ++at) {
+      if (!due[at].is_gone && due[at].lo <= shed_.last_of(due[at].connection).until)
+        shed.insert(parked_.digests()[at]);
+    }
+    if (!shed.empty()) {
+      unpark(shed);
+      continue;
+    }
 
     Half half = half_of(first.names(parked_.digests().front()), first.ttl,
                         {first.source, first.connection, first.lo, first.hi});

@@ -163,6 +163,7 @@ class PlayedChain {
 
   // If the firewall's witness has points: whether it misses the next packet.
   std::function<bool()> misses = [] { return false; };
+  std::function<bool(size_t place, const Datagram&)> overflows;  // The same for any tap that has points.
 
  private:
   MemoryLedger ledger_;
@@ -207,7 +208,8 @@ class PlayedChain {
     tap::Arrival arrival{datagram, tap(place).now(),
                          !kernel::reaches_plainly(ends, Bytes(datagram).subspan(packet::kVxlanSize))};
     arrival.point = port;
-    if (place != kFirewall || !misses()) return witness.watch(side, {&arrival, 1}, arrival.time);
+    const bool is_missed = (place == kFirewall && misses()) || (overflows && overflows(place, datagram));
+    if (!is_missed) return witness.watch(side, {&arrival, 1}, arrival.time);
     const bool may_answer = side == tap::Side::kIn && (permissions_of(chain_.functions(0)) & kReject) != 0;
     witness.add_lapse(
         {tap::Lapse::Kind::kUnlogged, side, arrival.time, arrival.time, may_answer ? 2U : 1U, 1});

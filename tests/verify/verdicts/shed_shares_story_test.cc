@@ -1,5 +1,5 @@
-// Taps shed changing shares, while hops tamper, the verifier counts or crashes, and the settings change.
-// CW_SEEDS=N runs that many seeds, and CW_FIRST_SEED says from which.
+// Taps shed changing shares and fill their rings, while hops tamper, the verifier counts or crashes, and the
+// settings change. CW_SEEDS=N runs that many seeds, and CW_FIRST_SEED says from which.
 #include "base/verdict_text.h"
 #include "tests/decide/random.h"
 #include "tests/verify/verdicts/sharing_chain.h"
@@ -30,6 +30,10 @@ class Story {
     const auto soon = [&] { return 3 * kSecond + random_.in(0, span); };
     for (int left = random_.pick(1, 12); left > 0; --left) plan_share(soon());
     for (int left = random_.pick(0, 3); left > 0; --left) plan_fault(soon());
+    for (int left = random_.odds(0.5) ? random_.pick(1, 4) : 0; left > 0; --left) plan_overflow(soon());
+    chain_.overflows = [this](size_t place, const Datagram& datagram) {
+      return is_full(place, chain_.world.now(), chain_.world.now()) && !chain_.sheds(place, datagram);
+    };
     chain_.play = std::bind_front(&Story::play, this);
     for (Nanos time = 0; time < span + 12 * kSecond; time += kApart) {
       is_tampering_ = time < span + 7 * kSecond;
@@ -139,6 +143,7 @@ class Story {
     };
     const bool is_rekeyed =
         std::ranges::any_of(new_keys_, [&](Nanos at) { return is_near(at, at + kSecond); });
+    if (is_full(place, deed.from - kReach, deed.until + kReach)) return true;
     const int level = ShedShare::level_of(deed.tags.at(place));
     return std::ranges::any_of(spells_.at(place), [&](const Spell& spell) {
       return is_near(spell.from, spell.until, is_rekeyed ? 2 * kReach : kReach) &&
@@ -194,6 +199,19 @@ class Story {
        [=, this] { chain_.keep(place, 1); });
   }
 
+  void plan_overflow(Nanos time) {
+    const Nanos from = chain_.world.now() + time;
+    const int place = random_.pick(0, PlayedChain::kExit);
+    const Nanos until = from + random_.spread(20 * kMillisecond, 3 * kSecond);
+    overflows_.at(place).push_back({{}, from, until});
+    log += fmt::format("{:.3f} tap {} has a full ring until {:.3f}\n", from * 1e-9, place, until * 1e-9);
+  }
+
+  bool is_full(size_t place, Nanos from, Nanos until) const {
+    return std::ranges::any_of(overflows_.at(place),
+                               [&](const Spell& spell) { return spell.from <= until && from < spell.until; });
+  }
+
   void plan_fault(Nanos time) {
     sim::Process& verifier = *chain_.verifier;
     switch (random_.pick(0, 4)) {
@@ -229,6 +247,7 @@ class Story {
   SharingChain chain_;
   std::array<Habit, kHops.size()> habits_{};
   std::array<std::vector<Spell>, PlayedChain::kExit + 1> spells_;
+  std::array<std::vector<Spell>, PlayedChain::kExit + 1> overflows_;
   std::vector<Nanos> new_keys_;
   std::vector<Nanos> sent_at_;  // By serial.
   std::vector<Deed> deeds_;

@@ -1,5 +1,6 @@
 // Deeds in and out of the share of connections that a tap sheds.
-#include "base/verdict_text.h"
+#include <gtest/gtest-spi.h>
+
 #include "tests/verify/verdicts/sharing_chain.h"
 
 namespace cw::lab::shed_shares_test {
@@ -123,6 +124,22 @@ TEST_P(AnyTapSheds, Q10_InsideTheShareOnlyItsOwnHopsAreExcused) {
   EXPECT_EQ(chain.findings(), deeds);
 }
 
+// Its program sheds the share before that needs room.
+TEST_P(AnyTapSheds, N9401_AFullRingMeanwhileAccusesNobody) {
+  const size_t place = GetParam();
+  send(2 * kSecond);
+  for (const double part : {1.0, 0.5, 0.2, 0.6}) {
+    chain.overflows = [&](size_t at, const Datagram& each) { return at == place && !chain.sheds(at, each); };
+    send(500 * kMillisecond);
+    chain.keep(place, part);
+    send(500 * kMillisecond);
+  }
+  chain.overflows = nullptr;
+  send(2 * kSecond);
+  EXPECT_THAT(chain.findings(), IsEmpty());
+  EXPECT_EQ(coverage().all, sent);
+}
+
 TEST_F(ShedShares, Q10_JunkOnTheFirstLinkHidesNoDropOfAWatchedConnection) {
   chain.every(kGap / 4, 20 * kSecond, [&, junk = 0U]() mutable {
     junk = chain.world.now() / (kGap / 4);
@@ -145,6 +162,22 @@ TEST_F(ShedShares, Q10_JunkOfOneConnectionIsAllThatIsShed) {
   EXPECT_EQ(chain.share(1).level, 0);
   for (uint16_t port = kFirstPort; port < kFirstPort + 10; ++port) once(2, port, [](const Datagram&) {});
   EXPECT_EQ(chain.findings()["drop firewall>ids"], 10);
+}
+
+// The exit counts fewer of it than the last witness has logged, but no hop compares those numbers.
+TEST_F(ShedShares, Open_N9400_HeavyLossOfANamedConnectionIsTold) {
+  make = [](uint32_t serial) { return PlayedChain::packet(serial, kFirstPort + (serial % 10 == 0 ? 1 : 0)); };
+  send(2 * kSecond);
+  chain.keep(PlayedChain::kExit, 0.3, 100'000);
+  send(kSecond);
+  ASSERT_EQ(chain.share(PlayedChain::kExit).named.size(), 1);
+  chain.play = [](size_t hop, const Datagram& datagram) {
+    return hop == PlayedChain::kLastLink && PlayedChain::serial(datagram) % 2 == 1;
+  };
+  send(10 * kSecond);
+  chain.play = [](size_t, const Datagram&) { return false; };
+  send(kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(chain.findings()["drop dpi>exit"], 0), "");
 }
 
 TEST_F(ShedShares, APacketThatIsMovedIntoOrOutOfTheShareIsTold) {
