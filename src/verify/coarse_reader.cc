@@ -17,23 +17,34 @@ constexpr size_t kBytesAName = 4 * sizeof(uint64_t);
 
 }  // namespace
 
-CoarseReader::CoarseReader(Runtime& runtime, const recover::Span& span, ChainFeeds& feeds, ChainList& list,
-                           Options options)
+CoarseReader::Standing CoarseReader::Standing::of(const CoarseVerifier& verifier, size_t points) {
+  Standing standing{verifier.counted_through(), verifier.next_step(), verifier.reported_through(),
+                    verifier.has_eased(), verifier.bytes_held()};
+  for (size_t point = 0; point < points; ++point)
+    standing.names_waiting.push_back(verifier.names_waiting(point));
+  return standing;
+}
+
+CoarseReader::CoarseReader(Runtime& runtime, SpillThreads& threads, const recover::Span& span,
+                           ChainFeeds& feeds, ChainList& list, Options options)
     : runtime_(runtime),
+      threads_(threads),
       feeds_(feeds),
       list_(list),
       options_(std::move(options)),
       settings_version_(span.chain().version()),
-      verifier_(span, list.checkpoint(), std::max(options_.bytes / 2, options_.sure_bytes),
-                options_.sure_bytes),
+      verifier_(std::make_shared<CoarseVerifier>(
+          span, list.checkpoint(), std::max(options_.bytes / 2, options_.sure_bytes), options_.sure_bytes)),
+      standing_(Standing::of(*verifier_, feeds.size())),
+      next_{.names = std::vector<size_t>(feeds.size())},
       most_waiting_(
           std::clamp<size_t>(options_.bytes / 2 / feeds.size() / kBytesAName, 1, kMostNamesWaiting)) {
   for (const recover::SourceTap& source : recover::sources_of(span.chain())) {
     if (source.id.point == 0) taggers_.push_back(source.id.instance);
   }
-  if (options_.path_ends < kForever) verifier_.end_path(options_.path_ends);
+  if (options_.path_ends < kForever) verifier_->end_path(options_.path_ends);
   feeds_.subscribe(*this, span, list.checkpoint(), list.mark(), false, began_, [this](size_t point) {
-    tap::Tallying wanted = verifier_.wanted(point);
+    tap::Tallying wanted = verifier_->wanted(point);
     wanted.most = most_waiting_;
     return wanted;
   });
@@ -41,7 +52,8 @@ CoarseReader::CoarseReader(Runtime& runtime, const recover::Span& span, ChainFee
 
 void CoarseReader::on_start(size_t point, const tap::LogStart& start, Nanos offset) {
   const Nanos since = start.since > kLongAgo ? start.since + offset : kLongAgo;
-  verifier_.start(point, start, offset, feeds_.error_at(point, since, runtime_.now()));
+  const Nanos error = feeds_.error_at(point, since, runtime_.now());
+  next_.inputs.emplace_back([=](CoarseVerifier& verifier) { verifier.start(point, start, offset, error); });
 }
 
 void CoarseReader::on_tallies(size_t point, std::vector<tap::Tally> tallies, Nanos offset) {
@@ -51,26 +63,35 @@ void CoarseReader::on_tallies(size_t point, std::vector<tap::Tally> tallies, Nan
       if (point < taggers_.size() && each.packets > 0)
         add_count({taggers_[point], each.first + offset, each.last + offset, each.packets}, entered_);
     }
-    verifier_.add(point, std::move(tally), offset, error);
+    next_.names[point] += tally.weight();
+    next_.inputs.emplace_back([=, tally = std::move(tally)](CoarseVerifier& verifier) mutable {
+      verifier.add(point, std::move(tally), offset, error);
+    });
   }
-  if (!clock_jumped_) count();
+  count();
 }
 
 bool CoarseReader::tend(Nanos lease_end) {
-  if (clock_jumped_) return false;
+  if (clock_jumped_ || is_over_) return false;
   const Nanos now = runtime_.now();
   lease_end_ = lease_end;
   feeds_.find_silent(now, kForever);
   for (size_t point = 0; point < feeds_.size(); ++point) feeds_.try_to_leave(point);
+  next_.is_last |= feeds_.stuck(now);
+  next_.reports |= next_.is_last || (now >= saved_at_ + kReportEvery && !(away_ && away_->reports));
   count();
-  const bool is_held_up = feeds_.stuck(now);
-  if (!is_held_up && now < saved_at_ + kReportEvery) return true;
-  save();
-  const bool has_served = verifier_.counted_through() > now - kCountedUpTo &&
-                          verifier_.reported_through() > kLongAgo &&
-                          (verifier_.has_eased() || verifier_.reported_through() > began_ + options_.spell);
-  const bool has_ended = verifier_.reported_through() > options_.path_ends && feeds_.have_ended(now);
-  return !is_held_up && !has_served && !has_ended;
+  return !is_over_;
+}
+
+size_t CoarseReader::bytes_held() const {
+  size_t names = 0;
+  for (size_t point = 0; point < feeds_.size(); ++point)
+    names += names_waiting(point) - standing_.names_waiting[point];
+  return standing_.bytes + names * sizeof(uint64_t);
+}
+
+size_t CoarseReader::names_waiting(size_t point) const {
+  return standing_.names_waiting[point] + next_.names[point] + (away_ ? away_->names[point] : 0);
 }
 
 bool CoarseReader::is_written_off(size_t point) const {
@@ -86,25 +107,79 @@ Nanos CoarseReader::countable_through(size_t point) const {
 }
 
 void CoarseReader::count() {
+  if (clock_jumped_ || is_over_) return;
+  is_wanted_ = away_ != nullptr;
+  if (away_) return pace_feeds();
   const Nanos now = runtime_.now();
-  Nanos through = std::min(lease_end_, now);
+  next_.began = now;
+  next_.through = std::min(lease_end_, now);
   for (size_t point = 0; point < feeds_.size(); ++point) {
-    feeds_.read_lapses(point, runtime_.now(), [&](const tap::Lapse& lapse, Nanos offset, Nanos error) {
-      verifier_.add(point, lapse, offset, error);
+    feeds_.read_lapses(point, now, [&](const tap::Lapse& lapse, Nanos offset, Nanos error) {
+      next_.inputs.emplace_back([=](CoarseVerifier& verifier) { verifier.add(point, lapse, offset, error); });
     });
     if (!is_written_off(point)) {
-      through = std::min(through, countable_through(point));
+      next_.through = std::min(next_.through, countable_through(point));
       continue;
     }
     // What passes an instance after it has left the chain is tampering.
     const Nanos until = std::min(now, feeds_.unlisted_by(point)) + recover::Change::kHeardWithin;
-    verifier_.write_off(point, countable_through(point), until);
+    next_.inputs.emplace_back([point, from = countable_through(point), until](CoarseVerifier& verifier) {
+      verifier.write_off(point, from, until);
+    });
   }
-  verifier_.advance(through, std::max(feeds_.unsure_until(), feeds_.doubt_until()), kMostCountedAtOnce);
-  // A log whose names fill their room is read on only if the count's next step needs it.
+  next_.doubt_until = std::max(feeds_.unsure_until(), feeds_.doubt_until());
+  Job job = std::exchange(next_, {.names = std::vector<size_t>(feeds_.size())});
+  if (!threads_.are_wanted()) {
+    work(*verifier_, job, runtime_);
+    take(job);
+    return pace_feeds();
+  }
+  away_ = std::make_shared<Job>(std::move(job));
+  threads_.for_steps().run_for(
+      options_.tenant, options_.chain,
+      [verifier = verifier_, job = away_, &clock = runtime_]() mutable {
+        work(*std::exchange(verifier, nullptr), *job, clock);
+      },
+      [this, is_alive = std::weak_ptr(is_alive_)] {
+        if (is_alive.expired() || clock_jumped_) return;
+        const Nanos before = standing_.counted_through;
+        const Nanos through = away_->through;
+        take(*std::exchange(away_, nullptr));
+        is_wanted_ |= standing_.counted_through > before && standing_.next_step <= through;
+        is_wanted_ ? count() : pace_feeds();
+      });
+  pace_feeds();
+}
+
+void CoarseReader::work(CoarseVerifier& verifier, Job& job, const Runtime& clock) {
+  const Nanos began = clock.now();
+  for (Input& input : std::exchange(job.inputs, {})) std::exchange(input, nullptr)(verifier);
+  verifier.advance(job.through, job.doubt_until, kMostCountedAtOnce);
+  if (job.reports) job.report = verifier.take_report();
+  job.standing = Standing::of(verifier, job.names.size());
+  job.took = clock.now() - began;
+}
+
+void CoarseReader::take(Job& job) {
+  const Nanos now = runtime_.now();
+  threads_.charge(job.took);
+  standing_ = std::move(job.standing);
+  if (job.report) {
+    saved_at_ = job.began;
+    save(*std::move(job.report));
+  }
+  const bool has_served = standing_.counted_through > now - kCountedUpTo &&
+                          standing_.reported_through > kLongAgo &&
+                          (standing_.has_eased || standing_.reported_through > began_ + options_.spell);
+  const bool has_ended = standing_.reported_through > options_.path_ends && feeds_.have_ended(now);
+  is_over_ = job.is_last || (job.reports && (has_served || has_ended));
+}
+
+// A log whose names fill their room is read on only if the count's next step needs it.
+void CoarseReader::pace_feeds() {
   for (size_t point = 0; point < feeds_.size(); ++point) {
-    feeds_.set_reading_of(point, verifier_.names_waiting(point) < most_waiting_ ||
-                                     countable_through(point) < verifier_.next_step());
+    const bool is_needed = countable_through(point) < standing_.next_step;
+    feeds_.set_reading_of(point, names_waiting(point) < most_waiting_ || is_needed);
   }
 }
 
@@ -117,10 +192,7 @@ Nanos CoarseReader::clock_of_chain() const {
   return known.empty() ? own : chains_clock(known, own);
 }
 
-void CoarseReader::save() {
-  std::optional<CoarseVerifier::Report> report = verifier_.take_report();
-  if (!report) return;
-  saved_at_ = runtime_.now();
+void CoarseReader::save(CoarseVerifier::Report report) {
   const Nanos clock = clock_of_chain();
   VerdictCounts counts;
   for (EnteredCount& each : entered_) {
@@ -129,8 +201,8 @@ void CoarseReader::save() {
     counts.counted_packets += each.packets;
   }
   std::optional<Verdict> verdict;
-  if (const Stray& stray = report->stray; stray.notes.has_findings()) {
-    const Nanos offset = feeds_.link(0).wall_offset().value_or(runtime_.wall() - saved_at_);
+  if (const Stray& stray = report.stray; stray.notes.has_findings()) {
+    const Nanos offset = feeds_.link(0).wall_offset().value_or(runtime_.wall() - runtime_.now());
     const Nanos error = feeds_.link(0).worst_error();
     const Nanos last = std::max(stray.last, options_.decided);
     verdict = {.flow = kStrayFlow,
@@ -143,8 +215,8 @@ void CoarseReader::save() {
     counts.add(*verdict);
   }
   options_.on_report(counts);
-  list_.add_count(std::move(verdict), std::move(report->counted), report->continuing,
-                  std::move(report->told_drops), options_.decided, std::exchange(entered_, {}));
+  list_.add_count(std::move(verdict), std::move(report.counted), report.continuing,
+                  std::move(report.told_drops), options_.decided, std::exchange(entered_, {}));
 }
 
 }  // namespace cw::verify

@@ -138,8 +138,8 @@ void OwnedChain::give_up_backlog(std::string_view why) {
   const bool has_relapsed = now < coarse_until_ + kRelapseWithin;
   coarse_spell_ = has_relapsed ? std::min(2 * coarse_spell_, kLongestSpell) : kShortestSpell;
   coarse_ = std::make_unique<CoarseReader>(
-      host_.runtime, span, feeds_, *list_,
-      CoarseReader::Options{tenant(), coarse_spell_, decided_, host_.memory.room_of(tenant()),
+      host_.runtime, host_.spill_threads, span, feeds_, *list_,
+      CoarseReader::Options{tenant(), settings_.id(), coarse_spell_, decided_, host_.memory.room_of(tenant()),
                             host_.memory.sure_for_a_count(),
                             [this](const VerdictCounts& counts) { host_.counters.add(counts); },
                             next_path_ ? next_path_->not_before(kForever) : kForever});

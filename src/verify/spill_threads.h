@@ -4,10 +4,10 @@
 
 namespace cw::verify {
 
-// Takes short jobs off the runtime's thread while they would fill much of it: decoding pulls, light chains'
-// steps, and encoding pages. Handing a job over costs two wake-ups, so a calm verifier does them all itself.
-// These threads never run a heavy chain's step, so the jobs wait for none. It must last as long as its
-// runtime.
+// Takes short jobs off the runtime's thread while they would fill much of it: decoding pulls, the steps of
+// light chains and of counts, and encoding pages. Handing a job over costs two wake-ups, so a calm verifier
+// does them all itself. These threads never run a heavy chain's step, so the jobs wait for none. It must last
+// as long as its runtime.
 class SpillThreads {
  public:
   struct Options {

@@ -63,6 +63,26 @@ TEST_P(Spilled, TellsEveryDeedAsAnUnspilledVerifierDoes) {
 
 TEST_P(Spilled, LosesNothingInAHandoff) { expect_all_caught(run(true, 3)); }
 
+TEST_P(Spilled, V1107_ACountThereTellsTheSameDrops) {
+  const auto told = [](bool spills) {
+    const auto [rate, seed] = GetParam();
+    Rig rig({.seed = seed, .rate = rate, .tamper = {.attacks = {Attack::kDrop}, .packets = 0.002}});
+    rig.spills = spills;
+    rig.verifier().restart();
+    rig.run_traffic(6 * kSecond);
+    rig.verifier().after(0, [&] { rig.verifier().program<SimVerifier>()->service.give_up_backlog(1); });
+    rig.run_traffic(3 * kSecond);
+    EXPECT_THAT(rig.finish().wrong, testing::IsEmpty());
+    EXPECT_EQ(rig.verifier_stats().backlogs_skipped, 1);
+    uint64_t packets = 0;
+    for (const Verdict& verdict : rig.verdicts()) {
+      for (const Finding& finding : verdict.findings) packets += finding.packets;
+    }
+    return packets;
+  };
+  EXPECT_THAT(told(true), testing::AllOf(testing::Gt(0), told(false)));
+}
+
 INSTANTIATE_TEST_SUITE_P(, Spilled, testing::Combine(testing::Values(200, 4000), testing::Values(1, 2, 3)));
 
 }  // namespace
