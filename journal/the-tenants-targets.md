@@ -1,6 +1,7 @@
 # What a tenant and a server pay: targets, floors and trials
 
 A developer (a model) gathered this from the entries that it links. Figures at `86f753ec` are not its own runs. Floors are estimates. Each figure counts only with 99% timely coverage and no wrong verdict.
+The clients and single packets were [run](thrifty-macs.md) [again](single-packets-again.md) later.
 
 | | ee3e5331 | Now | Target | Floor | What was tried, and what is in the way |
 |---|---|---|---|---|---|

@@ -16,3 +16,4 @@ We did not choose to leave out the waits in which nothing moved: they stop a CPU
 **Cost.** A connection that does come too fast on several CPUs now has eight trials of some milliseconds before its first distrust, and not one. Later distrusts still take one. Its waits stay under a tenth of one CPU meanwhile.
 
 **Test.** `SpreadTest.N8153_OneBurstOfWaitsOnlyRestsTheGate` failed 6 of 6 without the fix. `N8153_AChainThatKeepsCpusWaitingIsDistrusted` holds the other side. The four tests of `NoisyGatesTest` demand no distrust again.
+Each of those twelve cases passed 20 runs, five at once on four cores. Q8's script passed twice, and once with its control: none was overtaken, p99 was 0.1 and 0.6 ms, and the chain was still distrusted.
