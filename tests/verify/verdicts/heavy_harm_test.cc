@@ -291,6 +291,23 @@ TEST_F(Stall, Open_N8351_AmidManyLossesIsNoInjectionAfterAMove) {
   EXPECT_NONFATAL_FAILURE(expect_only_drops(), "found");
 }
 
+// Each checkpoint goes to a leader, and from there to two more replicas. A chain's first are larger.
+TEST_F(HeavyHarm, Open_V1002_CheckpointsAddLittleToALossyNetwork) {
+  constexpr Nanos kTime = 10 * kSecond;
+  lose(2, [](uint32_t serial) { return serial % 5 == 0; });
+  send(kMillisecond, 40 * kSecond);
+  std::string last = chain_.saved().saved.checkpoint;
+  size_t saved = 0;
+  chain_.every(20 * kMillisecond, kTime, [&] {
+    const std::string& checkpoint = chain_.saved().saved.checkpoint;
+    if (std::exchange(last, checkpoint) != checkpoint) saved += checkpoint.size();
+  });
+  send(kMillisecond, kTime);
+  expect_only("drop firewall>ids");
+  const size_t bytes_a_packet = 3 * saved / (kTime / kMillisecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(bytes_a_packet, 80), "bytes_a_packet");
+}
+
 // By the verifier's MiB, and the seconds for which the link is dead.
 class DeadLinkInACount : public HeavyHarm, public testing::WithParamInterface<std::tuple<int, int>> {};
 INSTANTIATE_TEST_SUITE_P(, DeadLinkInACount,
