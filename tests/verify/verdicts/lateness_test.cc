@@ -74,6 +74,21 @@ TEST(Lateness, K90_NoVerdictWaitsOutAMacThatShowsNothing) {
   EXPECT_LT(audit.delay.quantile(0.9), timing::kCarryLimit);
 }
 
+// Each write with findings brings a checkpoint. Block by block, it would save 19.
+TEST(Lateness, V1002_ALossyChainsRoundsAreToldWhole) {
+  Rig rig({.rate = 3000, .path = {.loss = 0.2}});
+  rig.jam(0, 200 * kMillisecond);
+  rig.run_traffic(8 * kSecond);
+  std::string last = rig.saved().saved.checkpoint;
+  int checkpoints = 0;
+  for (int look = 0; look < 1000; ++look) {
+    rig.run_traffic(10 * kMillisecond);
+    const std::string& checkpoint = rig.saved().saved.checkpoint;
+    checkpoints += std::exchange(last, checkpoint) != checkpoint ? 1 : 0;
+  }
+  EXPECT_THAT(checkpoints, testing::AllOf(testing::Gt(5), testing::Lt(16)));
+}
+
 TEST(Lateness, N7202_AQuietGuestStaysCurrentThroughANewKey) {
   for (Nanos moment = 4 * kSecond; moment < 7 * kSecond; moment += 150 * kMillisecond) {
     Rig rig({.rate = 3}, {{.seed = 2, .rate = 30}});
