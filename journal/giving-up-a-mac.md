@@ -47,6 +47,8 @@ The delays are counted from the tagger, so a jam's own 0.2 s is in them.
 
 **The cost.** A burst that begins 1.35 s or more after a silence no longer confirms the round before it. With lone chains of nothing but TCP bursts, coverage was 16.9% with no reach past the tagger's log, and 15.9, 15.9 and 16.4% with 0.3, 0.4 and 0.5 s. With the reference mix it did not move. Lone quiet chains are polled 4% more.
 
+**A cost that we missed at first.** Step 2 gave a lossy chain more writes with findings, and so more checkpoints and 20% more bytes. A block with findings now waits for its round again ([V1002](bugs/V1002-network-chainwitness-sent-bytes-beside.md)).
+
 ## Options that were not built
 
 | Option | Why not |

@@ -13,4 +13,6 @@ It stays open until a run at that size shows it: `bench crowd --servers 25000 --
 
 **Measured since,** [once each](../control-at-full-size.md#at-full-size-after-those-changes). A lost zone now moves none needlessly. With 25,000 servers and `--applies 4`, the chains had not been added after 166 s, so the first half stays open.
 
-**Tests.** `Placement.N1745_*` and `Silence.N1745_*` show the moves. None can show the time in CI.
+**With fewer syncs,** 4,000 servers' chains take 20 to 25 s on 8 cores in place of 34 to 37. At that rate the full size would still take over 60 s, and it was not run. [The figures](../heirs-and-crowds.md#adding-a-crowds-chains).
+
+**Tests.** `Placement.N1745_*` and `Silence.N1745_*` show the moves, and `Uplink.N1745_*` the syncs. None can show the time in CI.

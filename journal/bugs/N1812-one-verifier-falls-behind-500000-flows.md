@@ -21,3 +21,5 @@ It can be closed once `bench failover --runs none` on idle cores keeps up.
 **On 32 idle cores** (not our own runs) 4ab57190 keeps up: its slowest verdicts took 1.94, 2.87 and 2.01 s. That is still over the promised 2 s in two runs of three, so it stays open. [More threads did not help](../spill-threads.md).
 
 **With the second try of spill threads** it took 1.82 and 2.20 s, on 12 cores of a full machine, and 2.02 without. So it stays open until three runs on idle cores are under 2 s. [The figures](../the-verifiers-targets.md).
+
+**With a cheaper ledger,** on 10 cores, it took 1.76, 1.76, 1.74 and 2.90 s, and readers were behind for 3.1 to 5.3 s with a kill (5.0 to 7.6 s with 0.7.0). The slow run fell behind while all its flows were new. [The figures, and what is left](../heirs-and-crowds.md#500000-flows).

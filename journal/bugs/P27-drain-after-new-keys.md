@@ -16,7 +16,9 @@ With 8,000, the verifier was twice over 5 s behind before the drain, so the tria
 The verifier's one thread was 65 to 99% busy for most of the run, with only 2,000 packets/s. Its profile is flat, led by `OwnedChain::complete_through` at 7%. So a replay has little room, whatever its length, and the cost of a quiet chain is the thing to mend first.
 Adding the chains also kept one tap's packet thread 60% busy for 30 s, since `Bindings::set_chain` and `Bindings::pack` each walk all of its bindings again and again.
 
-**Options, none built.** To pace the drain by chains would split a pair for many seconds, and its quiet chains would lose their carrier. More checkpoints during the overlap would shorten the replay, but add work just when the verifier has none to spare.
-A checkpoint that is saved only when a drain begins has neither fault, and needs the verifier to hear of its drain before the move.
+**Mended in part.** A pull fetches many runs of quiet chains, and a chain takes one step for all its taps' answers. With 8,000 chains the heir is behind for 14 to 33 s in place of 41 to 46, and skipped one backlog in five runs.
+A tap no longer walks all its bindings for each chain. [The figures](../heirs-and-crowds.md#8000-quiet-chains).
 
-**Test.** None. It turns on the real time that thousands of replays take.
+**Why it is still open.** The heir's one thread is full, with a flat profile. Fresher checkpoints were tried, and did not help. To pace the drain by chains would split a pair for many seconds, and its quiet chains would lose their carrier.
+
+**Test.** `TapLink.P27_*` holds the pulls. None shows the delay, which turns on the real time that thousands of replays take.
