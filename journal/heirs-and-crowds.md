@@ -40,6 +40,8 @@ An heir's own thread was full for its first 0.5 s while its spill threads were i
 
 The 14 s of step 2 and the last row are from the same quiet minutes. The others of step 2 had builds and CI beside them, and its last two alternated with the last two of step 1. Step 2's commit gives only the best figure.
 
+Step 2 changed the three golden checkpoints that follow a new key, edition 5's too. The steps fall elsewhere, so the saved core and places hold other values. The marks and the verdicts are the same byte for byte, and no code that writes or reads a format changed.
+
 **A checkpoint when a drain begins was not built.** The last row shows that a fresh one does not help: an heir still reads 11 to 22 runs of each chain again, and fetches them.
 
 **What stands in the way.** The heir's one thread is full, and its profile is flat: reports take 12%, and statistics and tending 5% each. The new keys alone put the verifier 4 to 8 s behind.
