@@ -59,6 +59,7 @@ The worst runs are those in which the host must first provide the pages, at 26 m
 ## The lone flood
 
 It kept 76 to 97% of its rate in six runs, with a median of 93, and 3a0bbda8 kept 84 to 125%, with a median of 90. Five runs were all clean and one 82%; all six of 3a0bbda8's were clean. Six runs cannot tell those apart, but thrift does cost a dear MAC about 0.1 s.
+Two more runs, on eight cores that the whole test suite also filled, read 78 and 94% clean. They had no pair.
 
 In the run of 82%, one MAC sent 696 bits with the gate closed 30% of the time, and **none was read.** The flood keeps 768 packets on their way. While they stand in a function's queue, a spell of at most 128 cannot empty it, so the exit's times do not depend on the MAC. That is the [stated limit](../docs/internals/timing.md#limits) of a full link, and no plan cures it.
 

@@ -12,7 +12,7 @@ Class: HARM
 | Lone TCP: its rate | 80% | 75% at the median, from 71; within the noise | With no holds at all it keeps 79%, for the copies into the rings. |
 | Its packets that are clean | 99% | 100% in 38 transfers of 45 | A reader is stopped while its large ring is made. Three cures lost. |
 | Lone UDP flood: its rate | 90% | 93% at the median | |
-| Its packets that are clean | 99% | 100% in five runs of six | A queue that never empties hides every spell. |
+| Its packets that are clean | 99% | 100% in five runs of six; 78 and 94% on crowded cores | A queue that never empties hides every spell. |
 | A lone chain's round trip at p99 | +0.5 ms | +0.33 over 15 s; +0.7 to 3.2 over its first 3 s | A quiet chain's plan holds the first 16 to 36 ms of a surge. |
 
 A bulk chain now sends only the bits that reports ask for, and holds about half as many packets. Needless retransmissions were not counted again.
