@@ -16,6 +16,7 @@ A developer (a model) profiled three benches that miss their targets, and mended
 | 23% | Encoded and decoded pages | Their helpers are inlined |
 
 An heir's own thread was full for its first 0.5 s while its spill threads were idle, because taking in a backlog did not count as work for them. Now it does. The five changes were timed together.
+The cache of rows cannot go stale: an append marks its buckets as in the open window in the same write, and expiry spares such buckets.
 
 | | 0.7.0 | Before | After |
 |---|---|---|---|
