@@ -11,11 +11,11 @@ Class: OTHER
 **Cause.** Each write with findings brings a checkpoint, so that no heir tells them twice. A lossy chain then saves about two a second, and each goes to every replica.
 The core is 95% of one, with 100 to 370 kB. Of that 45 to 55 kB are exact, and the rest is Bloom filters of packets that may yet come out. The findings themselves take 4 bytes for each packet.
 
-**We made it worse, and undid that.** [Settling old blocks singly](../giving-up-a-mac.md) split a lossy chain's rounds into more writes, and so it sent 636 to 740 bytes. Now a block with findings waits for its round. On a calm machine that gave 553 bytes against 639.
-Beside CI, in alternating runs, it gave 538 to 664 (median 613) against 636 to 685 (646), seven runs each, and 0.7.0 sent 491 to 604. One run of 70 s, before that change, sent 877, so a longer loss costs more.
+**We made it worse, and undid that.** [Settling old blocks singly](../giving-up-a-mac.md) split a lossy chain's rounds into more writes, and so it sent 609 to 740 bytes. Now a block with findings waits for its round. On a calm machine that gave 553 bytes against 639.
+Beside CI, in alternating runs, it gave 507 to 664 (median 609) against 609 to 685 (642), in nine runs each, and 0.7.0 sent 491 to 604. One run of 70 s, before that change, sent 877, so a longer loss costs more.
 With [the calm verifier](../test-reviews-speed-late.md) too, nine runs sent 506 to 597.
 
-**One run had 2 wrong verdicts, and that is not traced.** It had `--seed 5` and CI beside it, and we had not kept their details. Fifteen later runs with that change had none, five of them with that seed.
+**One run had 2 wrong verdicts, and that is not traced.** It had `--seed 5` and CI beside it, and we had not kept their details. Fifteen later runs with that change had none, seven of them with that seed.
 Of jammed and tampered servers' verdicts, 99.66 and 99.67% come within 2 s, against 99.68 and 99.61% before. Waiting only until 1.5 s gave 565 bytes.
 
 **Options, none built.** The bytes are estimates, from saved checkpoints.
