@@ -81,8 +81,10 @@ bool Tap::sheds(Chain& chain, Side side, const Arrival& arrival) {
   if (parsed.connection.family == 0 || chain.link_talk.has(frame, parsed) ||
       (chain.steering && !chain.steering->is_watched(parsed.connection, traits_of(arrival, parsed))))
     return false;
+  // Such a function may answer one packet with two resets, and a core with another key goes by the count.
+  const uint32_t each = chain.has_ties && side == Side::kIn ? 2 : 1;
   if (!chain.shed_filter->sheds(side, chain.namer.tag_of(packet::Digester::connection_of(parsed)),
-                                arrival.merged != nullptr ? arrival.merged->count() : 1,
+                                each * (arrival.merged != nullptr ? arrival.merged->count() : 1),
                                 loggable(arrival.time)))
     return false;
   if (chain.has_ties) chain.shed_filter->tell();

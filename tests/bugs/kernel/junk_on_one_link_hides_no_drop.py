@@ -1,10 +1,10 @@
-"""N5250, N6001 and Q10. One link is flooded with junk for 12 s, while the other link and the function each drop 100 packets.
+"""N5250, N6001, Q10. A link is flooded with junk for 12 s, while the other link and the function each drop 100 packets.
 
 Promise 4: "flooding a tap ... hides nothing".
 
 The junk is merged frames of 60 different packets, from two senders, as fast as they can go or at `--rate N`. It enters
-the last link. With --first it enters the first, and so passes every tap but the tagger. With --control there is no junk.
-It fills three cores for up to a minute, so CI does not run it.
+the last link. With --first it enters the first, and so passes every tap but the tagger.
+With --control there is no junk. It fills three cores for up to a minute, so CI does not run it.
 """
 
 import array

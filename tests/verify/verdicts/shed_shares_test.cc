@@ -180,6 +180,19 @@ TEST_F(ShedShares, Open_N9400_HeavyLossOfANamedConnectionIsTold) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(chain.findings()["drop dpi>exit"], 0), "");
 }
 
+// That is much of why an overloaded server watches far fewer packets than it could.
+TEST_F(ShedShares, Open_K56_V1109_AShedChainNeedsFewMoreCheckpoints) {
+  const auto checkpoints = [this] {
+    std::set<std::optional<Nanos>> times;
+    for (int left = 100; left > 0; --left, send(100 * kMillisecond))
+      times.insert(chain.saved().checkpointed_at);
+    return times.size();
+  };
+  const size_t whole = checkpoints();
+  chain.keep(0, 0.5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(checkpoints(), 2 * whole), "checkpoints");
+}
+
 TEST_F(ShedShares, APacketThatIsMovedIntoOrOutOfTheShareIsTold) {
   begin(kIds);
   const uint16_t watched = a_port(kIds, false);
@@ -301,7 +314,7 @@ TEST_P(ShedSharesAroundANat, Q10_LeaveHalfOfALinksDropsTold) {
   const Counts told = chain.findings();
   ASSERT_EQ(told.size(), 1);
   EXPECT_EQ(told.begin()->first, std::string("drop ") + kHops.at(*dropper));
-  EXPECT_NEAR(told.begin()->second, kConnections / 2, kConnections / 5);
+  EXPECT_NEAR(told.begin()->second, 0.5 * kConnections, 0.2 * kConnections);
 }
 
 }  // namespace
