@@ -115,6 +115,7 @@ void CoarseReader::count() {
   next_.through = std::min(lease_end_, now);
   for (size_t point = 0; point < feeds_.size(); ++point) {
     feeds_.read_lapses(point, now, [&](const tap::Lapse& lapse, Nanos offset, Nanos error) {
+      // NOLINTNEXTLINE(*-exception-escape): a copy of a ShedShare always has room.
       next_.inputs.emplace_back([=](CoarseVerifier& verifier) { verifier.add(point, lapse, offset, error); });
     });
     if (!is_written_off(point)) {
