@@ -1,5 +1,7 @@
 # Shedding whole chains
 
+Since edition 6, taps [shed shares of connections](shedding-shares.md) instead.
+
 An overloaded server lost nearly all its coverage, and its other tenants' too (K56, K85). The aim was 40% timely coverage at twice what it can watch, 99% for the neighbours, and 3 s to recover.
 **That is not reached.** [The second attempt](#the-second-attempt) has the latest figures.
 

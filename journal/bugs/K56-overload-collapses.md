@@ -16,8 +16,10 @@ the lab's own jitter left 4% [with no overload at all](../shedding.md#the-second
 
 **Cost.** None.
 
-**Since then,** [the server leaves its verifier time](../overloaded-server.md), and covers 10 to 37% of twice its load. A lone chain of that size still gets nearly nothing, as `Shedding.Open_K56_*` shows.
+**Since then,** [the server leaves its verifier time](../overloaded-server.md), and covers 10 to 37% of twice its load. A lone chain of that size got nearly nothing.
 
 A [second cut on top of the first](../overloaded-server.md#one-cut) is mended (`ShedRing.K56_*`). 40% is still missed.
 
 **Worse since [N5250's fix](N5250-junk-blinds-taps-before-its-link.md).** Taps now shed apart, and the server covers 3 to 5% and recovers in 12 s. [The runs and the floor](../packets-that-some-taps-log.md#on-an-overloaded-server).
+
+**With [shed shares](../shedding-shares.md)** it covers 6 to 12% of a minute, and recovers in 3 to 5 s. A lone chain now keeps its part, on a model. `ShedShares.Open_K56_*` shows one cause of what is left.

@@ -3,7 +3,7 @@
 Status: fixed
 Class: WRONG
 
-**Found by.** A developer (a model), in one of nine runs of `bench overload`. No release had it.
+**Found by.** A developer (a model), in one run of `bench overload`. No release had it.
 
 **Cause.** The link above a full ring parks its entries, and charges them to that lapse's count. It did so with those of a [shed share](../shedding-shares.md) too, which are in no such count. So as many watched packets were left over.
 

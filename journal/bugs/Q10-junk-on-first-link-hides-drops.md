@@ -1,16 +1,19 @@
 # Q10: Beside a million junk packets a second on the first link, 4 to 51 of 200 drops are told
 
-Status: open
+Status: fixed
 Class: CLEAN
 
-**Found by.** An outside tester (a model), on the programs of 144d76e4. All that follows is from that report, and no figure is from a run of our own.
+**Found by.** An outside tester (a model), on the programs of 144d76e4. The title's figures are from that report.
 
 **How it shows.** As the title says.
 It showed in 3 of 3 runs, and its control passed 2 of 2.
 
-**Q10 and Q12** (B8, B9, T30). Q10's witness passed 14 to 20 million packets unlogged, even with four cores; the junk itself was told. Q12 fills the core's 400,000 places, and over a million packets read `no_evidence`. At 250,000 packets/s that chain was counted, and all 100 were told.
-*Fix:* as their rows say. For Q12 a cheap one is to count a chain whose core is full.
+**Cause.** The witness shed the whole chain, and so excused every drop beside it.
 
-**Plan,** which is untried. Shed a keyed share of the connections, the same at every tap, in place of the whole chain, so that the logged share is still judged and a link cannot know which it is.
+**Fix.** [Taps shed keyed shares of connections](../shedding-shares.md), and a huge one by name. The tester's script, whose junk is of one connection, told 200 of 200 in each of three runs, and its control passed. In turns with two of those, 3a0bbda8 told 59 and 96.
+Junk of many connections leaves a sample watched that no link can know, and only its drops are told. Junk in a victim's own connection is [N9400](N9400-a-shed-share-has-no-count.md). A chain of edition 5 is still shed whole.
 
-**Test.** None in this repository fails for it yet.
+**Cost.** Kernel programs take about half as long again while they shed.
+
+**Test.** `AnyTapSheds.*`, `ShedShares*`, `ChangingShares.*`, `SharesInAProgram.*` and `TapsOfAChain.Q10_*`. The last also shows the old blindness, on a chain of edition 5.
+`tests/bugs/kernel/junk_on_one_link_hides_no_drop.py --first` now demands every drop. It passed its one run, beside 5.8 million junk packets a second. It fills three cores, and has no mark.

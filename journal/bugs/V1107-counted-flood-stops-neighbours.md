@@ -3,7 +3,7 @@
 Status: open
 Class: LATE
 
-**Found by.** An outside tester (a model), on the programs of 144d76e4. All that follows is from that report, and no figure is from a run of our own.
+**Found by.** An outside tester (a model), on the programs of 144d76e4. The next two parts are from that report.
 
 **How it shows.** The manual's run ends at 20 s.
 It showed in 3 of 3 runs, and its control passed 2 of 2.
@@ -14,4 +14,10 @@ By reading: `CoarseReader::count` runs on the verifier's own thread, and a backl
 
 It is also known as K85, N2924.
 
-**Test.** None in this repository fails for it yet.
+**Fix.** In part. A count leaves the verifier's own thread once that is busy, and takes its tenant's turns on the spill threads. And [shed shares](../shedding-shares.md) seldom leave a backlog to count.
+By reading, fetches already had a share for each tenant, and each log a turn in each answer, so those are unchanged.
+We first put the count on the side threads. There it waited behind the very steps that it replaces, and `Flood.*` failed.
+
+**Left.** `tests/bugs/limits/counted_flood_stops_neighbours.py` passed both of two runs, beside the project's CI. A quiet tenant was behind for 0.5 s in one, with no count, and for 6.2 s in the other, with 13. That is still over 2 s, and is not traced. The two changes were not measured apart.
+
+**Test.** The script has no mark. `Spilled.V1107_*` holds a spilled count equal to a plain one, and passes without the fix too. `Shedding.Open_K85_N2924_*` still fails.

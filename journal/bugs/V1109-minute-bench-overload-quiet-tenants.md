@@ -3,10 +3,14 @@
 Status: open
 Class: LATE
 
-**Found by.** An outside tester (a model), on the programs of 144d76e4. All that follows is from that report, and no figure is from a run of our own.
+**Found by.** An outside tester (a model), on the programs of 144d76e4. The title's figures are from that report.
 
 **How it shows.** As the title says.
 
 It is also known as K56.
 
-**Test.** None in this repository fails for it yet.
+**Fix.** In part: [taps shed shares](../shedding-shares.md), and leave the verifier only what it can decide. In three runs of a minute with little jitter the neighbours kept 100, 90.5 and 99.3%, and every packet had a verdict. The code changed between those.
+
+**Left.** The server covers 6 to 12% where it should cover 40%, and is current after 3.4 to 5.2 s where it should be after 3. [The causes are measured](../shedding-shares.md#why-not-40).
+
+**Test.** `ShedShares.Open_K56_V1109_*` shows one of them.
