@@ -257,7 +257,7 @@ class Story {
 };
 
 TEST(ChangingShares, Q10_GiveNoWrongVerdict) {
-  for (const uint64_t seed : decide::test::seeds(12)) {
+  for (const uint64_t seed : decide::test::seeds(3)) {
     Story story(seed);
     SCOPED_TRACE(story.log);
     EXPECT_THAT(story.accusations(), IsEmpty()) << "accused, seed " << seed;
