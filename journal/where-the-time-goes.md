@@ -146,3 +146,24 @@ Three more runs, of 2c4c9f82 in turns with ee3e5331, show that the busy server's
 | Its packets held, % | 4.3, 3.8, 15 | 10, 4.6, 8.5 |
 | Single packets | 69, 64, 61; 99.9 or more | 101, 75, 101; **97.7**, 99.9, 100 |
 | Busy | 97, 90, 87; 99.7 or more | 124, **26, 83**; 99.6, **36, 89** |
+
+## After the work on quiet and busy servers
+
+The full size was not run. These are three alternating runs of 144d76e4 and 69ffc928, on 32 idle EPYC cores, with no wrong verdict; the cells are their medians. The CPUs waited 2.1 s for the host at most.
+
+| Before; after | 20 quiet servers on 4 cores | 20 typical | One busy, in trains | One in single packets |
+|---|---|---|---|---|
+| Timely coverage, % | 99.6; 99.8 | 99.97; 100 | 99.7; 99.9 (six runs, from **98.4**) | 99.97; 99.7 |
+| Cores | 1.31; 0.89 | 1.97; 1.72 | 2.41; 2.45 | 0.99; **1.05** |
+| The limit, as counted above | 0.22, for taps and verifiers | 0.5 | 0.75 | 0.35 |
+| Programs | 0.22; 0.18 | 0.56; 0.52 | 0.54; 0.51 | 0.32; 0.33 |
+| Taps | 0.72; 0.39 | 0.85; 0.66 | 1.12; **1.21** | 0.37; 0.39 |
+| Verifiers | 0.26; 0.22 | 0.36; 0.35 | 0.57; 0.54 | 0.21; 0.18 |
+| Ledgers | 0.11; 0.09 | 0.16; 0.17 | 0.18; 0.18 | 0.10; 0.10 |
+| Packets held, % | 36; 19 | 9.4; 3.0 | 23; 6.7 | Under 0.1 |
+| **Phases:** the MAC is carried, median and p99, ms | 383, 1,495; 293, 1,140 | 164, 872; 233, 982 | 367, 1,150; 205, 965 | 361, 1,126; 372, 1,145 |
+| It is judged | 803, 1,840; 717, 1,498 | 850, 1,518; 857, 1,635 | 839, 1,499; 847, 1,676 | 842, 1,656; 930, 1,712 |
+| It is saved | 884, 1,868; 791, 1,645 | 903, 1,643; 912, 1,660 | 877, 1,572; 877, 1,696 | 899, 1,680; 941, 1,716 |
+
+A verdict mostly waits, on purpose, for its round's end and the next sweep. The slowest wait for a blocked packet to be overtaken, and then for a poll. No server is within twice its limit.
+[Quiet and typical servers](one-sweep-a-beat.md#what-stands-in-the-way) are busy with waking and with cold caches, and [single packets](single-packets-again.md) with the programs and the taps' reading.

@@ -1,6 +1,6 @@
-# N7406: A busy server whose packets come in trains now loses much of its coverage in about half of all runs.
+# N7406: A busy server whose packets come in trains covers under 99% in some runs.
 
-Status: fixed
+Status: open
 Class: CAUTIOUS
 
 **Found by.** A developer (a model), with `bench cluster --attach kernel --seconds 10 --rate 300000 --servers 1` on 32 idle cores.
@@ -13,7 +13,9 @@ The reader expected whole spells where most were cut, each new carrier began wit
 **Fix.** Such a carrier closes the gate for at most 30% of the time, and begins with long holds. The reader learns that spells are cut. A data thread asks to run at once only if it forwards.
 
 **Result.** Six runs in a row covered 99.3 to 100%, and held 5 to 14% of the packets, where 14 to 28% were held before. Of six later runs one had 98.96%, for doubts at the taps' start, and one had 14.5% on cores that starved the lab.
-These had ten reserved cores of a busy machine. 32 idle cores were not tried.
+These had ten reserved cores of a busy machine.
+
+**Why it is still open.** The target is 99% in six runs of six. On 32 idle cores 69ffc928 had 98.4, 100, 99.9, 99.95, 99.3 and 100%. The reasons of the first were not kept.
 
 **Cost.** A bet on cut spells takes up to twice the work. Above 200,000 packets/s in shared trains, a new carrier no longer tries short holds first.
 

@@ -7,6 +7,8 @@ Class: CAUTIOUS
 
 **How it shows.** Not traced (fleet-with-faults.md, reference-placement.md).
 
+**A likely cause** is [mended](../one-sweep-a-beat.md): taggers made hold devices in mid-run, each of which had all others list the machine's interfaces, and a slow listing cut their spells to two packets. On a full machine 20 quiet servers on four cores covered 43 to 92% before, and 99.7% in two runs with more devices. No crossing chain has been run since, so it stays open.
+
 **Plan,** which is untried. Run one crowded machine and the reference placement with both builds in turn, with and without crossing chains.
 
 **Test.** None in this repository fails for it yet.
