@@ -59,4 +59,4 @@ The delays are counted from the tagger, so a jam's own 0.2 s is in them.
 | Tell every block as soon as it is settled | Each round would take several writes to the ledger. |
 
 **What is left.** With a third of the time stolen, 3% are late. They are guests whose fold no host has yet been seen to begin, while paths stall for 0.3 s.
-[A review](test-reviews-speed-busy.md) has a lead that is neither shown nor mended: after a crash amid a round, an heir may drop a doubt about an extra packet that came just after an early block.
+[A review](test-reviews-speed-busy.md) found that an heir could drop a doubt about an extra packet that came just after an early block. That is mended as [N9200](bugs/N9200-heir-drops-doubt-past-early-block.md).

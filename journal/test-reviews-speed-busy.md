@@ -12,7 +12,7 @@ A developer (a model) that wrote none of them read these commits. It ran nothing
 | 96d31bda | A tap that is not woken still has the new revision, so its next sync gets the chain. |
 | 9f066152 | Both callers of `resolve`, and the one of `follow`, note the key if it has suspects. |
 
-Two leads, neither shown:
+Two leads. The second has not been shown.
 
-- After a crash between an early block and the rest of its round, a *doubt* about an extra packet past that block's early end goes to the saved block. `pass_over` keeps only findings, so no verdict may have that doubt. Each block's own packets are still vouched for.
+- After a crash between an early block and the rest of its round, a *doubt* about an extra packet past that block's early end goes to the saved block. `pass_over` keeps only findings, so no verdict may have that doubt. Each block's own packets are still vouched for. That held for one kind of doubt, and is mended as [N9200](bugs/N9200-heir-drops-doubt-past-early-block.md).
 - While 32 chains cannot be placed, as with no ledger group, a further chain's taps hear of it only at their next sync.

@@ -19,6 +19,9 @@ class HomelessFindings : public testing::Test {
   static constexpr Nanos kLast = 5 * kSecond;
   static constexpr Nanos kCalledComplete = 10 * kSecond;
 
+  explicit HomelessFindings(const Mark& mark = {.log = kLog})
+      : judge_(0, mark, {layout_, assembler_, attribution_, strays, sends_}) {}
+
   // It is of an unknown flow.
   static std::unique_ptr<Block> harmed_block() {
     auto block = std::make_unique<Block>();
@@ -28,8 +31,8 @@ class HomelessFindings : public testing::Test {
     return block;
   }
 
-  // The verdicts that have findings.
-  std::vector<Verdict> told(Round round, LogId log = kLog) {
+  // The verdicts once the core has given that output.
+  std::vector<Verdict> all_told(Round round, LogId log, const decide::Output& output = {}) {
     round.log = log;
     round.timed = true;
     round.last = round.open_from = kLast;
@@ -38,10 +41,17 @@ class HomelessFindings : public testing::Test {
     for (const uint8_t point : {0, 1}) core.reach({point}, kCalledComplete);
     decide::Output nothing;
     core.advance(nothing);
+    attribution_.add(output, core, judge_.told());
 
     std::vector<Verdict> verdicts;
     size_t room = SIZE_MAX;
     judge_.decide(core, room, verdicts);
+    return verdicts;
+  }
+
+  // The verdicts that have findings.
+  std::vector<Verdict> told(Round round, LogId log = kLog) {
+    std::vector<Verdict> verdicts = all_told(std::move(round), log);
     std::erase_if(verdicts, [](const Verdict& verdict) { return verdict.findings.empty(); });
     EXPECT_EQ(judge_.take_news(), !verdicts.empty());
     return verdicts;
@@ -49,6 +59,7 @@ class HomelessFindings : public testing::Test {
 
   const Mark& mark() const { return judge_.mark(); }
 
+  Judge& judge() { return judge_; }
   Assembler& assembler() { return assembler_; }
   Attribution& attribution() { return attribution_; }
 
@@ -61,7 +72,7 @@ class HomelessFindings : public testing::Test {
   Assembler assembler_{chain_, nullptr};
   ReplayedSends sends_{0};
   Attribution attribution_{layout_, recovery_, assembler_, strays, sends_};
-  Judge judge_{0, {.log = kLog}, {layout_, assembler_, attribution_, strays, sends_}};
+  Judge judge_;
 };
 
 TEST_F(HomelessFindings, OfALostLogLastUntilTheListWasCalledComplete) {
@@ -115,6 +126,39 @@ TEST_F(Judging, N1422_ALostRunIsOfUnknownContentsToTheNextOwnerToo) {
   recovered.origin = {0, kLast, 0};
   attribution().finish(recovered, kLast);
   EXPECT_TRUE(recovered.noted().spoil());
+}
+
+// The last owner settled its first block early, so that block's verdict says nothing of the round's end.
+class HeirOfAnEarlyBlock : public HomelessFindings {
+ protected:
+  static constexpr Tag kTag = 7;
+  static constexpr Nanos kExtra = kLast + 400 * kMillisecond;
+
+  HeirOfAnEarlyBlock() : HomelessFindings({.log = kLog, .next_block = 1, .last_time = kLast}) {}
+
+  std::vector<Verdict> told_of_extra(decide::Cause cause) {
+    judge().note_start(kLast, true);
+    Round round;
+    Block& block = *round.blocks.emplace_back(std::make_unique<Block>());
+    block.flow = 1;
+    block.origin = {0, kLast, 0};
+    block.closed.tag = kTag;
+    block.closed.first = block.closed.last = kLast;
+    block.ended = round.ended = kLast + 600 * kMillisecond;
+    return all_told(std::move(round), kLog,
+                    {.excused = {{.seen = {{1}, kTag, kExtra, kExtra}, .cause = cause}}});
+  }
+};
+
+TEST_F(HeirOfAnEarlyBlock, N9200_TellsADoubtAboutAnExtraPacketPastIt) {
+  for (const decide::Cause cause : {decide::kOverCap, decide::kByTwin, decide::kMayBeOld}) {
+    EXPECT_THAT(told_of_extra(cause),
+                ElementsAre(testing::AllOf(Field(&Verdict::flow, kStrayFlow),
+                                           Field(&Verdict::outcome, Outcome::kUnverifiable),
+                                           Field(&Verdict::first_time, testing::Le(kExtra)),
+                                           Field(&Verdict::last_time, testing::Ge(kExtra)))))
+        << cause;
+  }
 }
 
 }  // namespace
