@@ -51,6 +51,7 @@ double seconds(Nanos time) { return static_cast<double>(time) / kSecond; }
 // The rate to which all must be held for their sum to fit `room`. It is infinite if they fit as they are.
 double limit_for(double room, const auto& all, const auto& rate_of) {
   std::vector<double> rates;
+  rates.reserve(all.size());
   for (const auto& each : all) rates.push_back(rate_of(each));
   std::ranges::sort(rates);
   for (auto left = static_cast<double>(rates.size()); const double rate : rates) {

@@ -103,7 +103,10 @@ extern "C" __attribute__((noinline)) int shed_if_in_share(__sk_buff* frame, cons
     if (merging == 0 || ((merging & Record::kMergedInTunnel) != 0) != (part->form == Record::kTunnel))
       return 0;
   }
-  if (part->form == Record::kTunnel && (at = find_whole_datagram(frame)) == 0) return 0;
+  if (part->form == Record::kTunnel) {
+    at = find_whole_datagram(frame);
+    if (at == 0) return 0;
+  }
   if (part->form != Record::kPlain) {
     __be32 flags = 0;
     if (!load(frame, at, flags) || flags != __builtin_bswap32(0x08000000)) return 0;
