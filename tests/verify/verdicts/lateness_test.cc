@@ -74,19 +74,22 @@ TEST(Lateness, K90_NoVerdictWaitsOutAMacThatShowsNothing) {
   EXPECT_LT(audit.delay.quantile(0.9), timing::kCarryLimit);
 }
 
-// Each write with findings brings a checkpoint. Block by block, it would save 19.
+// Each write with findings brings a checkpoint. Block by block, it would save about 22 in each run.
 TEST(Lateness, V1002_ALossyChainsRoundsAreToldWhole) {
-  Rig rig({.rate = 3000, .path = {.loss = 0.2}});
-  rig.jam(0, 200 * kMillisecond);
-  rig.run_traffic(8 * kSecond);
-  std::string last = rig.saved().saved.checkpoint;
+  constexpr int kRuns = 6;
   int checkpoints = 0;
-  for (int look = 0; look < 1000; ++look) {
-    rig.run_traffic(10 * kMillisecond);
-    const std::string& checkpoint = rig.saved().saved.checkpoint;
-    checkpoints += std::exchange(last, checkpoint) != checkpoint ? 1 : 0;
+  for (uint64_t seed = 1; seed <= kRuns; ++seed) {
+    Rig rig({.seed = seed, .rate = 3000, .path = {.loss = 0.2}});
+    rig.jam(0, 200 * kMillisecond);
+    rig.run_traffic(8 * kSecond);
+    std::string last = rig.saved().saved.checkpoint;
+    for (int look = 0; look < 1000; ++look) {
+      rig.run_traffic(10 * kMillisecond);
+      const std::string& checkpoint = rig.saved().saved.checkpoint;
+      checkpoints += std::exchange(last, checkpoint) != checkpoint ? 1 : 0;
+    }
   }
-  EXPECT_THAT(checkpoints, testing::AllOf(testing::Gt(5), testing::Lt(16)));
+  EXPECT_THAT(checkpoints, testing::AllOf(testing::Gt(5 * kRuns), testing::Lt(16 * kRuns)));
 }
 
 TEST(Lateness, N7202_AQuietGuestStaysCurrentThroughANewKey) {
