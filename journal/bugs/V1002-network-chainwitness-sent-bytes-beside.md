@@ -15,7 +15,7 @@ The core is 95% of one, with 100 to 370 kB. Of that 45 to 55 kB are exact, and t
 Beside CI, in alternating runs, it gave 507 to 664 (median 609) against 609 to 685 (642), in nine runs each, and 0.7.0 sent 491 to 604. One run of 70 s, before that change, sent 877, so a longer loss costs more.
 With [the calm verifier](../test-reviews-speed-late.md) too, nine runs sent 506 to 597.
 
-**One run had 2 wrong verdicts, and that is not traced.** It had `--seed 5` and CI beside it, and we had not kept their details. Fifteen later runs with that change had none, seven of them with that seed.
+**One run had 2 wrong verdicts, and that is not traced** ([N9201](N9201-two-wrong-verdicts-at-heavy-loss.md)). It had `--seed 5` and CI beside it, and we had not kept their details. Fifteen later runs with that change had none, seven of them with that seed.
 Of jammed and tampered servers' verdicts, 99.66 and 99.67% come within 2 s, against 99.68 and 99.61% before. Waiting only until 1.5 s gave 565 bytes.
 
 **Options, none built.** The bytes are estimates, from saved checkpoints.
