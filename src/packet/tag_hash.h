@@ -3,6 +3,7 @@
 #include <array>
 #include <cstring>
 
+#include "base/connection.h"
 #include "base/key.h"
 #include "packet/bytes.h"
 #include "packet/sighting.h"
