@@ -23,3 +23,6 @@ It can be closed once `bench failover --runs none` on idle cores keeps up.
 **With the second try of spill threads** it took 1.82 and 2.20 s, on 12 cores of a full machine, and 2.02 without. So it stays open until three runs on idle cores are under 2 s. [The figures](../the-verifiers-targets.md).
 
 **With a cheaper ledger,** on 10 cores, it took 1.76, 1.76, 1.74 and 2.90 s, and readers were behind for 3.1 to 5.3 s with a kill (5.0 to 7.6 s with 0.7.0). The slow run fell behind while all its flows were new. [The figures, and what is left](../heirs-and-crowds.md#500000-flows).
+
+**On 32 idle cores,** in three alternating runs, the slowest verdict with no fault took 3.9, 13.0 and 5.7 s with 144d76e4, and 1.8, 6.4 and 4.7 s with be67e71f. With a kill, readers were behind for 6.2, 13.1 and 9.3 s, against 10.7, 7.8 and 6.8.
+The cloud took time from the first three of those six. But it took none from the others, which were slower than on ten cores of another machine. That was not traced.

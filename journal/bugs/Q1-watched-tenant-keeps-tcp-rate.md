@@ -17,4 +17,7 @@ Class: HARM
 
 A bulk chain now sends only the bits that reports ask for, and holds about half as many packets. Needless retransmissions were not counted again.
 
+**On 32 otherwise idle cores it looks worse than 0.7.0.** In three alternating runs of 3 s, a lone TCP stream kept 71, 84 and 73% of its rate with 144d76e4, and **59, 60 and 71%** with be67e71f, all clean. A UDP flood kept 71, 77 and 121%, against 113, 59 and 97, so these short runs differ widely.
+It was 94, 48 and 100% clean, against 66, 100 and 98. DNS gained 2.3, 0.03 and 2.1 ms at p99, against 2.5, 3.7 and 0.5. None of that is traced.
+
 **Test.** `SenderTest.Q1_*` for that. `SenderTest.Open_Q1_*` shows the start of a surge, and is expected to fail. The rest is speed, which `lab/netns/speed.sh` measures.

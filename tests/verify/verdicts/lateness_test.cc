@@ -83,11 +83,13 @@ TEST(Lateness, V1002_ALossyChainsRoundsAreToldWhole) {
     rig.jam(0, 200 * kMillisecond);
     rig.run_traffic(8 * kSecond);
     std::string last = rig.saved().saved.checkpoint;
+    const int before = checkpoints;
     for (int look = 0; look < 1000; ++look) {
       rig.run_traffic(10 * kMillisecond);
       const std::string& checkpoint = rig.saved().saved.checkpoint;
       checkpoints += std::exchange(last, checkpoint) != checkpoint ? 1 : 0;
     }
+    EXPECT_LE(checkpoints - before, 17) << "seed " << seed;
   }
   EXPECT_THAT(checkpoints, testing::AllOf(testing::Gt(5 * kRuns), testing::Lt(16 * kRuns)));
 }
