@@ -1,6 +1,6 @@
 # K90: Jamming together with tampering makes a chain's verdicts late
 
-Status: fixed
+Status: open
 Class: LATE
 
 **Found by.** The project's own documents.
@@ -13,6 +13,8 @@ Where a tagger [holds nothing](../../docs/reference/holding.md#where-it-holds-no
 **First try.** A developer (a model) gave up each MAC 0.5 s sooner once it had had a fair chance. An honest chain with 4 ms of jitter fell from 33% coverage to 20%, so that was not kept.
 
 **Fix.** Another [forecasts each MAC, and settles an old block by itself](../giving-up-a-mac.md). Of jammed servers' verdicts 99.6 to 99.9% now come within 2 s of the tagger, where 76 to 94% did.
+
+**Why it is still open.** The target is 99.9% within 2 s. Jammed and tampered servers have 99.5 to 99.7%, and those with a third of their CPU stolen about 97%, [in simulation](../test-reviews-speed-late.md). The tests below pass, so none shows the rest.
 
 **Cost.** As for [K88](K88-stall-puts-quiet-chain-behind.md). A packet that is injected into a connection after such a block's last run is told in the pool's block.
 
